@@ -7,6 +7,7 @@ And in CSV, a defined sum had an empty `value`, which the manual calls a meter's
 a build that is already deployed must still start, and compute what it did. For the same reason the path is not simply followed.
 CSV repeats a sum in `value`. It does so for every sum, since a row does not tell whether its meter has a definition.
 
-**Left.** `data.tokens` is as likely a slip, but is the right name where `data` has a member `data`.
+**The first fix left `data.tokens`,** which is the right name where `data` has a member `data`. But the manual itself calls the amount `data.value`, so it is the likeliest slip of all. It is now refused too,
+as are `/tokens` and `items[0]`, and `"verbatim": true` is the way on for a field that has such a name. To fall back on `tokens` when `data.tokens` is missing would change what deployed builds compute.
 
 **Tests.** `BuildOptionsTest`, `FilesAndTablesTest`, `PeriodExportTest`.

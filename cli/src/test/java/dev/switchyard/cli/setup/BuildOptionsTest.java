@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,7 +39,16 @@ class BuildOptionsTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"'value':'$.tokens'", "'value':'.tokens'", "'by':['model','$[0]']"})
+    @ValueSource(
+            strings = {
+                "'value':'$.tokens'",
+                "'value':'.tokens'",
+                "'by':['model','$[0]']",
+                "'value':'data.value'",
+                "'by':['data.model']",
+                "'value':'/usage/tokens'",
+                "'value':'items[0].tokens'"
+            })
     void aFieldThatIsWrittenAsAJsonPathIsRefusedInANewBuild(String field) {
         Map<String, String> meters = Map.of("meters", ("[{'name':'m','type':'t'," + field + "}]").replace('\'', '"'));
         Settings settings = Settings.of(List.of(60L), 900, 300, 2, 1);
@@ -50,5 +60,16 @@ class BuildOptionsTest {
         assertThatCode(() -> new StockJob().configure(meters))
                 .as("one that is deployed still starts")
                 .doesNotThrowAnyException();
+    }
+
+    @Test
+    void aFieldThatReallyHasSuchANameIsTakenWhenItsDefinitionSaysSo() {
+        Map<String, String> meters =
+                Map.of("meters", "[{'name':'m','type':'t','value':'data.tokens','verbatim':true}]".replace('\'', '"'));
+
+        assertThat(CommandCheck.invalid(
+                        new Command.Deploy("v2", null, meters), Settings.of(List.of(60L), 900, 300, 2, 1)))
+                .isNull();
+        assertThatCode(() -> new StockJob().configure(meters)).doesNotThrowAnyException();
     }
 }

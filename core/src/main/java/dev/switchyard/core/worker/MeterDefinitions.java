@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class MeterDefinitions {
     public static final String SETTING = "meters";
 
-    private static final List<String> KEYS = List.of("name", "type", "value", "aggregate", "by");
+    private static final String VERBATIM = "verbatim";
+    private static final List<String> KEYS = List.of("name", "type", "value", "aggregate", "by", VERBATIM);
+    /** JSONPath, jq, a JSON pointer, a path from the event's top, or an index. */
+    private static final Pattern OTHER_SYNTAX = Pattern.compile("^(\\$[.\\[]|[./]|data[.\\[])|\\[(\\d*|\\*)]");
 
     private MeterDefinitions() {}
 
@@ -32,7 +36,7 @@ public final class MeterDefinitions {
     }
 
     /**
-     * Names a field that is written as a path of JSONPath or jq, and so would be in no event. Only a new build is held to
+     * Names a field that is written as other tools write paths, and so would be in no event. Only a new build is held to
      * this, since one that is deployed must still start. Null if there is none, or if the job will refuse the list anyway.
      */
     public static @Nullable String misspelledField(String json) {
@@ -48,12 +52,13 @@ public final class MeterDefinitions {
                             Stream.of(definition.path("value")),
                             definition.path("by").valueStream())
                     .map(JsonNode::asText)
-                    .filter(field -> field.startsWith("$.") || field.startsWith("$[") || field.startsWith("."))
+                    .filter(OTHER_SYNTAX.asPredicate())
                     .findFirst();
-            if (path.isPresent()) {
+            if (path.isPresent() && !definition.path(VERBATIM).booleanValue()) {
                 return "meter definition " + (i + 1) + ": '" + path.get()
                         + "' would match no field. Name a field of data"
-                        + " with nothing before it, and dots for nesting, as in 'tokens' or 'usage.tokens'";
+                        + " with nothing before it, and dots for nesting, as in 'tokens' or 'usage.tokens'."
+                        + " If data does have a field of that very name, add \"verbatim\": true";
             }
         }
         return null;
@@ -101,6 +106,7 @@ public final class MeterDefinitions {
     private static MeterDefinition definition(JsonNode json) {
         require(json.isObject(), "it must be an object");
         json.fieldNames().forEachRemaining(key -> require(KEYS.contains(key), "'" + key + "' is none of " + KEYS));
+        require(!json.has(VERBATIM) || json.get(VERBATIM).isBoolean(), "'verbatim' must be true or false");
         Aggregate aggregate = json.has("aggregate") ? aggregate(text(json, "aggregate")) : Aggregate.SUM;
         Meter meter = Meter.of(text(json, "name"), aggregate);
         return new MeterDefinition(
