@@ -2,16 +2,9 @@ package dev.switchyard.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpServer;
-import dev.switchyard.cli.Switchyard;
 import dev.switchyard.client.api.LateBill;
-import dev.switchyard.protocol.Json;
 import java.io.IOException;
-import java.io.PrintWriter;
 import java.io.StringWriter;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,23 +51,8 @@ class LateBillCommandTest {
     }
 
     private int bill(Supplier<LateBill> replies, String... options) throws IOException {
-        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        node.createContext("/", exchange -> {
-            exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write(Json.encode(replies.get()).copy());
-            exchange.close();
-        });
-        Files.writeString(
-                dir.resolve("cluster.json"), """
-                {"format": 1, "token": "t", "processes": [{"name": "n", "data": "n", "log": "n.log", "url": "http://127.0.0.1:%d"}]}
-                """.formatted(node.getAddress().getPort()));
-        List<String> arguments = new ArrayList<>(List.of("late", "bill", "--dir", dir.toString()));
+        List<String> arguments = new ArrayList<>(List.of("late", "bill"));
         arguments.addAll(List.of(options));
-        node.start();
-        try {
-            return Switchyard.run(new PrintWriter(said), new PrintWriter(said), arguments.toArray(String[]::new));
-        } finally {
-            node.stop(0);
-        }
+        return CannedNode.run(replies, dir, said, arguments);
     }
 }
