@@ -26,4 +26,6 @@ A pipe's event waits for its line feed.
 
 **Tests.** `EventFileTest`, `DamagedEventsTest`.
 
-**Speed.** Two million events of 217 bytes, into three local nodes on a busy machine, one run each: as lines 5.6 s, where 0.4 took 5.8; as an array 8.5 s, where 0.4 took 5.4. The array is parsed twice, and nobody has tried to speed that up.
+**Speed.** Two million events of 217 bytes, into three local nodes on a busy machine, one run each: as lines 5.6 s, where 0.4 took 5.8; as an array 8.5 s, where 0.4 took 5.4. The array was parsed twice, and each event read back with a call of its own.
+The check now notes where each event lies, and the copy is read straight through. For a million events, the reading thread's CPU time fell from 2.2 to 2.9 s to 0.8 to 1.2 s (four runs each), as for lines. The check's 0.7 s still come before the first event is sent.
+A `Spool` keeps up to 256 KiB in memory, so a small input needs no temporary folder; with two files for each case, `DamagedEventsTest` passed 5 minutes, and it now takes 21 s. Commons IO's `DeferredFileOutputStream` would leave its file behind after a kill.

@@ -4,37 +4,48 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.protocol.Bytes;
 import java.io.Closeable;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * JSON that is not one event a line. A stray or lost brace can make a part of an event look whole, and shows only later, so
- * all of it is parsed before any is given out. It waits in a temporary file meanwhile.
+ * all of it is parsed before any is given out. It waits in a {@link Spool} meanwhile.
  */
 final class Document implements Closeable {
     final long firstLine;
 
-    private final FileChannel copy = TemporaryFile.open(".json");
-    private @Nullable JsonValues values;
+    private final Spool copy = new Spool(this::noRoom);
+    /** Where each event lies in the copy, so that the text is parsed only once. */
+    private final Spool spans = new Spool(this::noRoom);
 
-    Document(long firstLine) throws IOException {
+    private long spansLeft;
+    /** How many bytes of the copy lie before the next event's gap. */
+    private long given;
+
+    private @Nullable Replay replay;
+
+    private record Replay(DataInputStream text, DataInputStream spans) {}
+
+    Document(long firstLine) {
         this.firstLine = firstLine;
     }
 
     /** Reads the text to its end, or to its first flaw, which it returns. */
     @Nullable
     Piece check(InputStream text) throws IOException {
+        DataOutputStream found = new DataOutputStream(spans);
         try (JsonValues all = new JsonValues(copying(text))) {
             try {
-                while (all.next() != null) {
-                    // Only a flaw matters yet.
+                for (JsonValues.Span span; (span = all.next()) != null; spansLeft++) {
+                    found.writeLong(span.linesBefore());
+                    found.writeLong(span.from());
+                    found.writeLong(span.to());
                 }
                 return null;
             } catch (JsonProcessingException e) {
@@ -45,40 +56,41 @@ final class Document implements Closeable {
 
     /** What {@link #check} has taken of the text. */
     InputStream taken() throws IOException {
-        return Channels.newInputStream(copy.position(0));
+        return copy.read();
     }
 
     /** About a chunk of events, or none at the end. Only for a text with no flaw. */
     List<Piece> next() throws IOException {
-        if (values == null) {
-            values = new JsonValues(taken());
+        if (replay == null) {
+            replay = new Replay(new DataInputStream(taken()), new DataInputStream(spans.read()));
         }
         List<Piece> pieces = new ArrayList<>();
-        long bytes = 0;
-        for (JsonValues.Span span; bytes < EventFile.CHUNK_BYTES && (span = values.next()) != null; ) {
-            pieces.add(pieceAt(span));
-            bytes += span.to() - span.from();
+        for (long until = given + EventFile.CHUNK_BYTES; given < until && spansLeft > 0; spansLeft--) {
+            pieces.add(nextPiece(replay));
         }
         return pieces;
     }
 
     @Override
     public void close() throws IOException {
-        copy.close();
+        try (spans) {
+            copy.close();
+        }
     }
 
-    private Piece pieceAt(JsonValues.Span span) throws IOException {
-        long line = firstLine + span.linesBefore();
-        if (span.to() - span.from() > Piece.MAX_BYTES) {
+    private Piece nextPiece(Replay from) throws IOException {
+        long line = firstLine + from.spans().readLong();
+        long start = from.spans().readLong();
+        long length = from.spans().readLong() - start;
+        from.text().skipNBytes(start - given);
+        given = start + length;
+        if (length > Piece.MAX_BYTES) {
+            from.text().skipNBytes(length);
             return Piece.tooLong(line);
         }
-        ByteBuffer text = ByteBuffer.allocate((int) (span.to() - span.from()));
-        while (text.hasRemaining()) {
-            if (copy.read(text, span.from() + text.position()) < 0) {
-                throw new IOException("its temporary copy was cut short");
-            }
-        }
-        return new Piece(line, Bytes.of(text.array()), null);
+        byte[] text = new byte[(int) length];
+        from.text().readFully(text);
+        return new Piece(line, Bytes.of(text), null);
     }
 
     private InputStream copying(InputStream text) {
@@ -86,14 +98,14 @@ final class Document implements Closeable {
             @Override
             public int read(byte[] into, int offset, int length) throws IOException {
                 int read = in.read(into, offset, length);
-                try {
-                    Channels.newOutputStream(copy).write(into, offset, Math.max(read, 0));
-                } catch (IOException e) {
-                    throw Failure.refused("the temporary folder cannot take a copy of the input, so nothing from line "
-                            + firstLine + " on was sent. Make room, or put each event on one line: " + e.getMessage());
-                }
+                copy.write(into, offset, Math.max(read, 0));
                 return read;
             }
         };
+    }
+
+    private Failure noRoom(IOException e) {
+        return Failure.refused("the temporary folder cannot take a copy of the input, so nothing from line " + firstLine
+                + " on was sent. Make room, or put each event on one line: " + e.getMessage());
     }
 }

@@ -116,7 +116,7 @@ final class EventFile implements Closeable {
     private boolean take(Line line, List<Piece> pieces) throws IOException {
         List<Piece> found = line.isTooLong() ? List.of(Piece.tooLong(line.number())) : split(line);
         boolean whole = found.isEmpty() || found.get(0).problem() == null;
-        boolean opens = line.first() == '{' || line.first() == '[';
+        boolean opens = line.opens();
         if (unfinished != null) {
             if (!(whole && opens) && continuesDocument(line)) {
                 refuseDocument(pieces);
@@ -126,7 +126,7 @@ final class EventFile implements Closeable {
             unfinished = null;
         }
         if (whole || !opens) {
-            layout = opens ? Layout.LINES : layout;
+            layout = opens && !found.isEmpty() ? Layout.LINES : layout;
             pieces.addAll(found);
         } else if (document == null && mayBeginDocument(line)) {
             tryDocument(line);
@@ -141,9 +141,11 @@ final class EventFile implements Closeable {
         return true;
     }
 
-    /** Among events that have a line each, two broken lines in a row are only that, unless they fit together. */
+    /** Two broken lines in a row are only that if they do not fit together, and follow whole lines or each begin an event. */
     private boolean continuesDocument(Line second) {
-        return layout == Layout.UNKNOWN || Objects.requireNonNull(documentsFlaw).line() > second.number();
+        long flawed = Objects.requireNonNull(documentsFlaw).line();
+        return flawed > second.number()
+                || (layout == Layout.UNKNOWN && !(flawed < second.number() && second.beginsWithBrace()));
     }
 
     /** A pipe of lines may never end, so a broken line must not make the others wait for that. */

@@ -33,10 +33,25 @@ final class Lines {
 
         /** The first byte that is not blank, or -1. */
         int first() {
+            return firstAfter(-1);
+        }
+
+        /** Whether it begins as events do. A log's {@code [INFO]} does not. */
+        boolean opens() {
+            int inside = firstAfter('[');
+            return inside == '{' || (first() == '[' && (inside == ']' || inside < 0));
+        }
+
+        /** With no indent, as an event on a line of its own does. */
+        boolean beginsWithBrace() {
+            return text.array()[text.offset()] == '{';
+        }
+
+        private int firstAfter(int skipped) {
             for (int at = text.offset(); at < text.end(); at++) {
-                byte b = text.array()[at];
-                if (b != ' ' && b != '\t' && b != '\r') {
-                    return b & 0xFF;
+                int b = text.array()[at] & 0xFF;
+                if (b != ' ' && b != '\t' && b != '\r' && b != skipped) {
+                    return b;
                 }
             }
             return -1;

@@ -98,6 +98,24 @@ class EventFileTest {
     }
 
     @Test
+    void anEmptyPageDoesNotDecideAPipesLayout() throws IOException {
+        assertThat(split("[]\n[\n  {\n  }\n]\n[]\n")).containsExactly("3 {\n  }");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "[INFO] starting\n[2027-01-08 10:00:00] connected",
+                "{'value':NaN}\n{'value':NaN}",
+                "{'id':'cut\n{'id':"
+            })
+    void brokenFirstLinesCostNoOtherLineItsEvent(String broken) throws IOException {
+        assertThat(split(broken.replace('\'', '"') + "\n" + EVENT + "\n" + EVENT))
+                .hasSize(4)
+                .endsWith("3 " + EVENT, "4 " + EVENT);
+    }
+
+    @Test
     void aFileMayGoOnInAnotherLayout() throws IOException {
         try (EventFile file = open(trickle((EVENT + "\n{\n}\n[{},\n{}]").getBytes(UTF_8)), NEVER_OPENED)) {
             assertThat(read(file)).containsExactly("1 " + EVENT, "2 {\n}", "4 {}", "5 {}");
