@@ -2,38 +2,11 @@
 // It expects a plan for v2, which multiplies by 1,000, and a steady 2.5 an event from the tenant.
 
 import assert from "node:assert/strict";
-import { chromium } from "playwright-core";
+import { browser, command, page, press, problems, sees, token, url, withStatus } from "./browser.js";
 
-const [executablePath, url, tenant] = process.argv.slice(2);
-const token = process.env.SWITCHYARD_TOKEN;
+const tenant = process.argv[4];
 
-const browser = await chromium.launch({ executablePath });
-const page = await browser.newPage();
-const problems = [];
-page.on("pageerror", (error) => problems.push(error.message));
-page.on("console", (message) => /Content Security Policy/.test(message.text()) && problems.push(message.text()));
-page.on("request", (request) => request.url().startsWith(url) || problems.push(`fetched ${request.url()}`));
-
-const sees = (part, text) => page.locator(part).getByText(text).first().waitFor();
-const press = (part, name) => page.locator(part).getByRole("button", { name }).click();
-
-const command = async (body) => {
-  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json" };
-  const { revision } = await (await fetch(`${url}/v1/status`, { headers })).json();
-  const reply = await fetch(`${url}/v1/commands?revision=${revision}`, { method: "POST", headers, body: JSON.stringify(body) });
-  assert.equal(reply.status, 200, await reply.text());
-};
 const isEmpty = (part) => page.waitForFunction((part) => document.querySelector(part).textContent === "", part);
-
-/** Shows the page a status that this cluster cannot be brought to, until `check` is done. */
-async function withStatus(change, check) {
-  await page.route("**/v1/status*", async (route) => {
-    const status = await (await route.fetch()).json();
-    await route.fulfill({ json: change(status) ?? status });
-  });
-  await check();
-  await page.unrouteAll({ behavior: "ignoreErrors" });
-}
 
 async function checkLookUp() {
   await page.getByLabel("Tenant").fill("nobody");

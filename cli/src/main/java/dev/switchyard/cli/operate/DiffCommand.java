@@ -5,11 +5,17 @@ import dev.switchyard.cli.Table;
 import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.core.control.TrailEntry;
 import dev.switchyard.core.control.Words;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.core.ledger.reply.Comparison;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,6 +44,8 @@ public final class DiffCommand extends ClusterCommand {
 
     private record Reply(List<Comparison> comparisons) {}
 
+    private record Trail(List<TrailEntry> entries) {}
+
     private record Audited(List<Comparison.Difference> differences) {}
 
     @Override
@@ -54,7 +62,7 @@ public final class DiffCommand extends ClusterCommand {
         String path = "/v1/comparisons" + (version == null ? "" : "?version=" + ClusterApi.escape(version));
         List<Comparison> comparisons =
                 narrowed(Operator.convert(operator.get(path), Reply.class).comparisons(), operator);
-        return out.result(new Reply(comparisons), describe(comparisons));
+        return out.result(new Reply(comparisons), describe(comparisons, operator));
     }
 
     /** The ledger keeps only each window's largest differences. If none of those is wanted, an audit finds the rest. */
@@ -83,7 +91,7 @@ public final class DiffCommand extends ClusterCommand {
         }
     }
 
-    private String describe(List<Comparison> comparisons) {
+    private String describe(List<Comparison> comparisons, Operator operator) {
         if (comparisons.isEmpty()) {
             return "No window has been compared yet. `ramp start` runs a candidate in shadow.";
         }
@@ -101,15 +109,41 @@ public final class DiffCommand extends ClusterCommand {
                 windows.row(each.window(), each.version(), null, "not compared: too slow", null);
             }
         }
-        return windows + "\n"
-                + comparisons.stream()
-                        .filter(each -> !each.largest().isEmpty())
-                        .reduce((older, newer) -> newer)
-                        .map(this::rows)
-                        .orElse(
-                                tenant == null && meter == null
-                                        ? "No compared window differs."
-                                        : "No such row is known to differ.");
+        List<Comparison> differing =
+                comparisons.stream().filter(each -> !each.largest().isEmpty()).toList();
+        if (differing.isEmpty()) {
+            return windows + "\n"
+                    + (tenant == null && meter == null
+                            ? "No compared window differs."
+                            : "No such row is known to differ.");
+        }
+        NavigableSet<Long> plans = firstEpochsOfPlans(operator);
+        long newest = differing.stream().mapToLong(Comparison::epoch).max().orElseThrow();
+        long since = Objects.requireNonNullElse(plans.floor(newest), 0L);
+        boolean earlier = plans.higher(newest) != null;
+        Status.Ramp ramp = operator.status().ramp();
+        Comparison shown = mostTelling(
+                differing.stream().filter(each -> each.epoch() >= since).toList(),
+                earlier || (ramp != null && ramp.reason() != null));
+        return windows + "\n" + (earlier ? "These rows are from before the last plan.\n" : "") + rows(shown);
+    }
+
+    private static NavigableSet<Long> firstEpochsOfPlans(Operator operator) {
+        return Operator.convert(operator.get("/v1/trail?limit=10000"), Trail.class).entries().stream()
+                .filter(entry -> entry.action().equals("ramp_start"))
+                .map(entry -> Objects.requireNonNull(entry.epoch()))
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** Allowed differences go on after a forbidden one, and the first forbidden one is what ends a ramp. */
+    private static Comparison mostTelling(List<Comparison> ofPlan, boolean ended) {
+        List<Comparison> forbidden = ofPlan.stream()
+                .filter(each -> each.largest().stream().anyMatch(row -> !row.allowed()))
+                .toList();
+        if (forbidden.isEmpty()) {
+            return ofPlan.get(ofPlan.size() - 1);
+        }
+        return forbidden.get(ended ? 0 : forbidden.size() - 1);
     }
 
     private String rows(Comparison comparison) {

@@ -128,7 +128,8 @@ abstract class OperationsCases {
                     List.of(tenant));
             assertThat(operator.command(plan).status()).isEqualTo(200);
 
-            Script.run("console.js", chromium, operator.through(1).url(), tenant);
+            Script.run(
+                    Caller.CLUSTER, "console.js", chromium, operator.through(1).url(), tenant);
         } finally {
             traffic.shutdownNow();
             operator.command(new Command.Rollback());

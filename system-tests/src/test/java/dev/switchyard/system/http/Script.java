@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import dev.switchyard.system.TestCluster;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,13 +33,13 @@ final class Script {
         return program("node");
     }
 
-    static void run(Object... args) throws IOException, InterruptedException {
+    static void run(TestCluster cluster, Object... args) throws IOException, InterruptedException {
         List<String> command = Stream.concat(Stream.of(node()), Stream.of(args))
                 .map(Object::toString)
                 .toList();
         ProcessBuilder builder =
                 new ProcessBuilder(command).directory(FOLDER.toFile()).redirectErrorStream(true);
-        builder.environment().put("SWITCHYARD_TOKEN", Caller.operator().token());
+        builder.environment().put("SWITCHYARD_TOKEN", cluster.endpoints().token());
         Process process = builder.start();
         String output = new String(process.getInputStream().readAllBytes(), UTF_8);
         assertThat(process.waitFor()).as(output).isZero();

@@ -37,7 +37,7 @@ abstract class SdkCases {
     void theJavaScriptSdkWorksInBothModes() throws Exception {
         Instant time = Caller.now().plusSeconds(2);
 
-        Script.run("sdk.js", client.url(), "js-sdk", time);
+        Script.run(Caller.CLUSTER, "sdk.js", client.url(), "js-sdk", time);
 
         assertThat(client.totals("js-sdk", time)).containsExactly("calls 4 23");
     }

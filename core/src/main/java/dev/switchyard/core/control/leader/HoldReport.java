@@ -61,9 +61,13 @@ record HoldReport(Recomputes known, LedgerSummary ledger, List<Status.Stuck> stu
         boolean fails = stuck.stream()
                 .anyMatch(event ->
                         event.role() == Lane.Role.GUARD && event.version().equals(terms.base()));
-        if (fails || lagS - lagS(Lane.owner(terms.candidate())) > Guard.MAX_LAG_S) {
-            return "its rows must match those of the base, %1$s, which is %2$s; patch %1$s, or seal them unchecked with: switchyard waive %3$s"
-                    .formatted(terms.base(), fails ? "stuck on an event" : lagS + "s behind", terms.candidate());
+        String must = "its rows must match those of the base, " + terms.base();
+        if (fails) {
+            return "%s, which is stuck on an event; patch %s, or seal them unchecked with: switchyard waive %s"
+                    .formatted(must, terms.base(), terms.candidate());
+        }
+        if (lagS - lagS(Lane.owner(terms.candidate())) > Guard.MAX_LAG_S) {
+            return "%s, which is %ds behind; they seal once it has caught up".formatted(must, lagS);
         }
         return ledger.sealing().breaches().stream()
                 .filter(breach -> breach.guard() == terms.number())

@@ -24,12 +24,20 @@ export function show(id, ...children) {
   if (!next.isEqualNode(target)) target.replaceChildren(...next.childNodes);
 }
 
-const present = (children) => children.flat().filter((child) => child || child === 0);
+const present = (children) => children.flat().filter((child) => child || child === 0).flatMap(withWholeTimes);
 
-/** A heading that starts with `#` makes a column of numbers. */
+/** A line would break at a date's hyphens, also in the cluster's own messages. */
+function withWholeTimes(child) {
+  if (typeof child !== "string") return child;
+  return child.split(/(\d{4}-\d\d-\d\d[T ]\d\d:\d\d:\d\d)/)
+    .map((part, i) => (i % 2 ? Object.assign(document.createElement("time"), { textContent: part }) : part))
+    .filter(Boolean);
+}
+
+/** A heading that starts with `#` makes a column of numbers. On a phone, each cell shows its own `abbr` instead. */
 export function table(headings, rows) {
   const cell = (tag, content, column) =>
-    el(headings[column].startsWith("#") ? `${tag}.number` : tag, content);
+    el(headings[column].startsWith("#") ? `${tag}.number` : tag, { abbr: headings[column].replace("#", "") }, content);
   return el(
     "table",
     el("thead", el("tr", headings.map((heading, column) => cell("th", heading.replace("#", ""), column)))),
@@ -39,9 +47,10 @@ export function table(headings, rows) {
 
 export const pill = (tone, text) => el(`span.pill.${tone}`, text);
 export const note = (text) => el("p.muted", text);
-export const clock = (time) => time.slice(11, 19);
+const clock = (time) => time.slice(11, 19);
 /** With its date, unless that is the day of `now`. */
 export const dated = (time, now) => (time.slice(0, 10) === now.slice(0, 10) ? "" : `${time.slice(0, 10)} `) + clock(time);
+export const moment = (time) => `${time.slice(0, 10)} ${clock(time)}`;
 export const percent = (value) => `${Number(value.toFixed(2))}%`;
 export const plural = (count, noun) => `${grouped(count)} ${noun}${count === 1 ? "" : "s"}`;
 
@@ -53,10 +62,14 @@ export function duration(seconds) {
   return seconds / size + unit;
 }
 
-const PALETTE = ["#5b8def", "#f5a524", "#a06cf0", "#22b5c4", "#ec6a9c", "#8fb339"];
+const FIRST_HUE = 260;
+/** Steps of the golden angle never come back to a hue. Those that come near it differ in lightness. */
+const HUE_STEP = 137.5;
+const LIGHTNESSES = [0.68, 0.78, 0.6];
 
 export function colorOf(status, version) {
-  return PALETTE[Math.max(0, status.versions.findIndex(({ name }) => name === version)) % PALETTE.length];
+  const index = Math.max(0, status.versions.findIndex(({ name }) => name === version));
+  return `oklch(${LIGHTNESSES[index % LIGHTNESSES.length]} 0.15 ${FIRST_HUE + index * HUE_STEP})`;
 }
 
 export function versionLabel(status, version) {

@@ -1,6 +1,6 @@
 // What needs attention, and the state of versions and nodes.
 
-import { clock, dated, el, grouped, percent, pill, plural, show, table, versionLabel } from "./dom.js";
+import { dated, el, grouped, moment, percent, pill, plural, show, table, versionLabel } from "./dom.js";
 
 const STATE_TONES = { active: "good", draining: "warn", standby: "muted", retired: "muted" };
 const HEALTH_TONES = { current: "good", behind: "warn", waiting: "warn", down: "bad" };
@@ -10,7 +10,7 @@ export function showSummary(status) {
   const fact = (name, value) => el("span", el("span.muted", `${name} `), el("b", value));
   if (status.epoch === 0) return show("summary", pill("bad", "This node has not reached the cluster"));
   show("summary",
-    fact("Log time", `${clock(status.log_time)} UTC`),
+    fact("Log time", `${moment(status.log_time)} UTC`),
     fact("Epoch", status.epoch),
     status.caught_up ? pill("good", "All replicas current") : pill("warn", "Not safe to restart a node"));
 }
@@ -18,8 +18,21 @@ export function showSummary(status) {
 export const alertBox = (tone, title, ...lines) =>
   el(`div.alert.${tone}`, el("b", title), lines.map((line) => el("p", line)));
 
+/** An event is accepted once most replicas of its log hold it. */
+function ingestAlert({ groups, degraded }) {
+  if (!groups) return degraded && alertBox("bad", "Events may not be accepted", "This node cannot reach the cluster's leader.");
+  const logs = groups.filter(({ group }) => group.startsWith("partition-"));
+  const stopped = logs.filter(({ replicas }) =>
+    2 * replicas.filter(({ health }) => health !== "down" && health !== "waiting").length <= replicas.length);
+  return stopped.length > 0 && alertBox("bad",
+    stopped.length === logs.length ? "Events are not being accepted" : "Some tenants' events are not being accepted",
+    `${degraded ? "As far as this node can see, most" : "Most"} replicas are down or waiting in ${stopped.length} of ${plural(logs.length, "log")}. `
+      + "Senders must keep their events and send them again. Start the nodes that are down.");
+}
+
 export function alertsOf(status) {
   return [
+    ingestAlert(status),
     status.degraded && alertBox("bad", "This view may be old", status.degraded),
     ...(status.nodes ?? []).filter((node) => !node.up).slice(0, 3).map(({ name, host, port }) =>
       alertBox("bad", `${name} is down`, `Nothing is heard from ${host}:${port}.`)),
@@ -31,7 +44,6 @@ export function alertsOf(status) {
       `${version}${shadow ? ` (${role})` : ""} is stuck${event.id ? ` in log ${event.partition}` : ""} on ${node}`,
       (event.id ? `Event ${event.id} from ${event.source}, tenant ${event.tenant}, meter ${event.meter}: ` : "") + event.error,
       el("code", fix))),
-    ...(status.sealing_waits ?? []).map(({ version, reason }) => alertBox("warn", `Sealing waits for ${version}`, reason)),
     ...(status.waiting ?? []).map(({ node, groups, waiting_for: peers, advice }) =>
       alertBox("warn", `${plural(groups.length, "replica")} on ${node} waiting for ${peers.join(", ")}`, advice)),
   ];

@@ -8,11 +8,14 @@ import { chooseTenant, lookUp, showDifferences, showTrail, showWindowSizes } fro
 import { showWindows } from "./windows.js";
 
 const REFRESH_MS = 1000;
+const TRAIL_PAGE = 200;
+const MOST_TRAIL = 10_000;
 const PROBLEM = "switchyard-sign-in-problem";
 const page = document.querySelector("main");
 
 let status;
 let ledgerAlert;
+let trailLimit = TRAIL_PAGE;
 const inFlight = new Set();
 
 /** Each part has at most one read in flight, so a part that hangs neither piles up nor holds the others back. */
@@ -62,9 +65,13 @@ async function readWindows() {
 
 async function readTrailAndDifferences() {
   try {
-    const [{ entries }, { comparisons }] = await Promise.all([get("v1/trail?limit=200"), get("v1/comparisons")]);
+    const asked = status;
+    const limit = trailLimit;
+    const { entries } = await get(`v1/trail?limit=${limit}`);
     showTrail(entries);
-    showDifferences(comparisons, entries);
+    byId("older").hidden = entries.length < limit || limit === MOST_TRAIL;
+    const { comparisons } = asked.ramp ? await get(`v1/comparisons?version=${encodeURIComponent(asked.ramp.candidate)}`) : {};
+    showDifferences(asked, comparisons, entries);
   } catch (error) {
     for (const id of ["trail", "differences"]) show(id, note(error.message));
   }
@@ -112,6 +119,10 @@ onSubmit("lookup", () => {
 });
 byId("tenant").oninput = () => chooseTenant(null);
 byId("size").onchange = () => byId("lookup").requestSubmit();
+byId("older").onclick = () => {
+  trailLimit = Math.min(MOST_TRAIL, trailLimit + TRAIL_PAGE);
+  refresh();
+};
 byId("sign-out").onclick = () => signOut("");
 listenToButtons(refresh);
 addEventListener("hashchange", start);

@@ -13,11 +13,12 @@ const PHASES = {
 };
 
 const isPlanRunning = (ramp) => ["shadow", "ramping"].includes(ramp?.phase);
-const isAbandoned = (ramp) => ["stopped", "rolled_back"].includes(ramp.phase);
+export const isAbandoned = (ramp) => ["stopped", "rolled_back"].includes(ramp.phase);
 
 let candidate;
 /** The state of the ramp that the last command's result speaks of; null until it has been read. */
 let resultState;
+const underWay = new Set();
 
 export function showRamp(status) {
   const { ramp } = status;
@@ -66,8 +67,12 @@ function steps(ramp, now) {
 
 function showButtons({ ramp, tokens, versions }) {
   const operator = tokens !== undefined; // Only an operator's status lists the tokens.
-  byId("pause").hidden = !(operator && isPlanRunning(ramp) && !ramp.paused);
-  byId("resume").hidden = !(operator && isPlanRunning(ramp) && ramp.paused);
+  // Each keeps its place. If one took the other's, the second half of a double click would undo the first.
+  for (const [name, applies] of [["pause", !ramp?.paused], ["resume", ramp?.paused]]) {
+    byId(name).hidden = !(operator && isPlanRunning(ramp));
+    byId(name).disabled = !applies || underWay.has(name);
+  }
+  byId("rollback").disabled = underWay.has("rollback");
   const baseIsRetired = versions.some(({ name, state }) => name === ramp?.base && state === "retired");
   byId("rollback").hidden = !(operator && ramp && !isAbandoned(ramp) && !baseIsRetired);
   if (ramp && !byId("confirm").open) {
@@ -78,6 +83,7 @@ function showButtons({ ramp, tokens, versions }) {
 
 export function listenToButtons(refresh) {
   const run = async (name, fields) => {
+    underWay.add(name);
     byId(name).disabled = true;
     try {
       show("command-result", el("span.good", (await command(name, fields)).message));
@@ -86,7 +92,7 @@ export function listenToButtons(refresh) {
       show("command-result", el("span.bad", known ? error.message : "The outcome is unknown. It is safe to try again."));
     }
     resultState = null;
-    byId(name).disabled = false;
+    underWay.delete(name);
     refresh();
   };
   byId("pause").onclick = () => run("pause");

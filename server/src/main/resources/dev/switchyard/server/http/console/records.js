@@ -1,47 +1,71 @@
-// The parts that list what happened: shadow differences, one tenant's totals and the audit trail.
+// The parts that list what happened: a ramp's differences, one tenant's totals and the audit trail.
 
 import { get } from "./api.js";
-import { byId, clock, duration, el, grouped, note, pill, plural, show, table, versionLabel } from "./dom.js";
+import { byId, dated, duration, el, grouped, moment, note, pill, plural, show, table, versionLabel } from "./dom.js";
+import { isAbandoned } from "./ramp.js";
 
-const MAX_DIFFERENCES = 6;
 const LOOKUP_WINDOWS = 6;
-const SHOWN_TRAIL = 8;
+const SEARCHED_WINDOWS = 200;
 const SHOWN_ADJUSTMENTS = 10;
 const ADJUSTMENT_PAGES = 20;
 
 let chosen = null;
 
-/** What a build showed says nothing of the one that it was patched to. */
-export function showDifferences(ofAnyBuild, trail) {
-  const patches = trail.filter(({ action }) => action === "patch");
-  const comparisons = ofAnyBuild.filter(({ version, window }) => !patches.some(({ time, detail }) =>
-    detail.startsWith(`${version} to `) && Date.parse(time) >= window.start_s * 1000));
-  const complete = comparisons.filter((comparison) => comparison.complete);
-  const newest = complete.at(-1);
-  if (!newest) {
-    show("differences", note(comparisons.length
-      ? "The shadow fell too far behind to be compared."
-      : "No present build has run in shadow. A ramp plan starts with a shadow run."));
-    return;
+/** The first epoch of the last ramp. A plan always begins one, and a step by hand does if the one before has ended. */
+function firstEpoch(trail) {
+  const moves = trail.filter(({ action }) => action.startsWith("ramp_") || action === "rollback");
+  const hasEnded = (move) => ["ramp_complete", "ramp_stop", "rollback"].includes(move?.action);
+  return moves.findLast(({ action }, i) => action === "ramp_start" || (action === "ramp_set" && hasEnded(moves[i - 1])))?.epoch ?? 0;
+}
+
+/** `ofCandidate` may reach back to its earlier ramps. */
+export function showDifferences({ ramp, log_time: now }, ofCandidate, trail) {
+  if (!ramp) return show("differences", note("No ramp yet. A ramp plan starts with a shadow run."));
+  const { base, candidate } = ramp;
+  const since = firstEpoch(trail);
+  const ofRamp = ofCandidate.filter(({ epoch }) => epoch >= since);
+  // What a build showed says nothing of the one that it was patched to. But the guard patches
+  // as it rolls back, which is when the rows are wanted most.
+  const patches = trail.filter(({ action, actor, detail }) =>
+    action === "patch" && actor !== "(guard)" && detail.startsWith(`${candidate} to `));
+  const ofBuild = ofRamp.filter(({ window }) => !patches.some(({ time }) => Date.parse(time) >= window.start_s * 1000));
+  const compared = ofBuild.filter(({ complete, rows }) => complete && rows > 0);
+  if (compared.length === 0) {
+    return show("differences", note(ofBuild.some(({ complete }) => !complete) ? `${candidate} fell too far behind to be compared with ${base}.`
+      : ofRamp.length > ofBuild.length ? `No present build of ${candidate} has been compared with ${base}.`
+        : `${candidate} has not been compared with ${base} in this ramp.`));
   }
-  const ofVersion = complete.filter((comparison) => comparison.version === newest.version);
-  const shown = ofVersion.findLast((comparison) => comparison.differing > 0) ?? newest;
-  const start = clock(new Date(shown.window.start_s * 1000).toISOString());
-  const counted = (count, sum) => [grouped(sum), el("small.muted", ` (${grouped(count)})`)];
+  // The first forbidden difference is the one that ends a ramp.
+  const forbidden = compared.filter((each) => each.forbidden > 0).at(isAbandoned(ramp) ? 0 : -1);
+  const shown = forbidden ?? compared.findLast(({ differing }) => differing > 0) ?? compared.at(-1);
+  const start = dated(new Date(shown.window.start_s * 1000).toISOString(), now);
   show("differences",
-    el("p",
-      shown.differing ? pill("bad", `${plural(shown.differing, "row")} differing`) : pill("good", "Identical"),
-      ` ${shown.version} in shadow, window ${start}: ${plural(shown.rows, "row")} compared.`),
-    note(`${ofVersion.filter(({ differing }) => !differing).length} of its last ${plural(ofVersion.length, "window")} matched.`),
-    shown.differing > 0 && table(["Tenant", "Meter", "#Owner: sum (count)", `#${shown.version}: sum (count)`],
-      shown.largest.slice(0, MAX_DIFFERENCES).map((row) =>
-        [row.tenant, described(row.meter, [row.detail]), counted(row.owner_count, row.owner_sum), counted(row.other_count, row.other_sum)])));
+    el("p", verdict(shown), ` ${candidate} against ${base}, window ${start}: ${plural(shown.rows, "row")} compared.`),
+    note(`${compared.filter(({ differing }) => !differing).length} of its last ${plural(compared.length, "window")} matched.`),
+    shown.differing > shown.largest.length && note(`These are the first ${shown.largest.length}. To find another, run: switchyard diff --tenant TENANT`),
+    shown.differing > 0 && differenceTable(shown, ramp));
+}
+
+function verdict({ differing, forbidden }) {
+  if (differing === 0) return pill("good", "Identical");
+  const allowed = differing - forbidden;
+  return pill(forbidden ? "bad" : "warn", `${plural(differing, "row")} differing${allowed ? `, ${grouped(allowed)} allowed` : ""}`);
+}
+
+/** The candidate is the other side while it is in shadow, and the owner once it has buckets. */
+function differenceTable({ version, largest }, { base, candidate }) {
+  const sides = version === candidate ? ["owner", "other"] : ["other", "owner"];
+  return table(["Tenant", "Meter", `#${base}: sum (count)`, `#${candidate}: sum (count)`], largest.map((row) => [
+    row.tenant,
+    described(row.meter, [row.detail, row.allowed && "allowed"]),
+    ...sides.map((side) => [grouped(row[`${side}_sum`]), el("small.muted", ` (${grouped(row[`${side}_count`])})`)]),
+  ]));
 }
 
 export function showTrail(entries) {
   show("trail", entries.length === 0 ? note("Nothing yet.") : table(["Log time", "By", "Action", "Detail", "#Epoch"],
-    entries.slice(-SHOWN_TRAIL).toReversed().map(({ time, actor, action, detail, epoch }) =>
-      [time.replace("T", " ").replace("Z", ""), actor, el("b", action.replaceAll("_", " ")), detail, epoch])));
+    entries.toReversed().map(({ time, actor, action, detail, epoch }) =>
+      [moment(time), actor, el("b", action.replaceAll("_", " ")), detail, epoch])));
 }
 
 export function showWindowSizes(status) {
@@ -50,7 +74,7 @@ export function showWindowSizes(status) {
 }
 
 export function chooseTenant(name) {
-  chosen = name === null ? null : { name };
+  chosen = name === null ? null : { name, lastUsage: new Map() };
   show("usage");
 }
 
@@ -58,27 +82,67 @@ export async function lookUp(status) {
   const asked = chosen;
   if (!asked) return;
   const sizeS = Number(byId("size").value);
-  const to = new Date((Math.floor(Date.parse(status.log_time) / 1000 / sizeS) + 1) * sizeS * 1000);
-  const from = new Date(to - LOOKUP_WINDOWS * sizeS * 1000);
-  const query = new URLSearchParams({ window: `${sizeS}s`, from: from.toISOString(), to: to.toISOString() });
   try {
     const read = async (tenant) => {
-      const [{ windows }, adjustments] = await Promise.all([
-        get(`v1/usage?tenant=${encodeURIComponent(tenant)}&${query}`),
+      const [windows, adjustments] = await Promise.all([
+        newestWindows(status, tenant, sizeS, LOOKUP_WINDOWS),
         adjustmentsOf(tenant, duration(sizeS)),
       ]);
-      return { tenant, windows, adjustments };
+      // The search is costly, so its result is kept for as long as the tenant stays quiet.
+      if (windows.some(hasUsage)) asked.lastUsage.delete(tenant);
+      else if (!asked.lastUsage.has(tenant)) asked.lastUsage.set(tenant, await lastUsage(status, tenant));
+      return { tenant, windows, adjustments, last: asked.lastUsage.get(tenant) };
     };
     // A name can end in a space, but one that was pasted seldom means to.
     let found = await read(asked.name);
     const trimmed = asked.name.trim();
-    if (trimmed && trimmed !== asked.name && !found.windows.some(({ totals }) => totals?.length)) found = await read(trimmed);
+    if (trimmed && trimmed !== asked.name && found.last && !found.last.window) found = await read(trimmed);
     if (asked !== chosen) return;
-    show("usage", note(`Tenant “${found.tenant}”`), table(["Window", "State", "Meter", "Owner", "#Count", "#Value"],
-      found.windows.toReversed().flatMap((window) => usageRows(status, window))), adjustmentTable(status, found.adjustments));
+    show("usage", note(`Tenant “${found.tenant}”`), found.last && lastUsageParts(status, found.last),
+      usageTable(status, found.windows), adjustmentTable(status, found.adjustments));
   } catch (error) {
     if (asked === chosen) show("usage", el("p.bad", error.message));
   }
+}
+
+const hasUsage = ({ totals }) => totals?.length > 0;
+
+async function newestWindows(status, tenant, sizeS, count) {
+  const to = new Date((Math.floor(Date.parse(status.log_time) / 1000 / sizeS) + 1) * sizeS * 1000);
+  const from = new Date(to - count * sizeS * 1000);
+  const query = new URLSearchParams({ window: `${sizeS}s`, from: from.toISOString(), to: to.toISOString() });
+  return (await get(`v1/usage?tenant=${encodeURIComponent(tenant)}&${query}`)).windows;
+}
+
+/** One window that has expired, or that a restore left incomplete, refuses the whole span. */
+async function readableWindows(status, tenant, sizeS, count) {
+  try {
+    return count === 0 ? [] : await newestWindows(status, tenant, sizeS, count);
+  } catch (error) {
+    if (error.status !== 410) throw error;
+    return readableWindows(status, tenant, sizeS, count >> 1);
+  }
+}
+
+/** Small windows first, since a large one that is still pending has no totals. */
+async function lastUsage(status, tenant) {
+  let since;
+  for (const sizeS of status.settings.windows_s) {
+    const windows = await readableWindows(status, tenant, sizeS, SEARCHED_WINDOWS);
+    const window = windows.findLast(hasUsage);
+    if (window) return { window, sizeS };
+    since = windows.find(({ totals }) => totals)?.start ?? since;
+  }
+  return { since };
+}
+
+function lastUsageParts(status, { window, sizeS, since }) {
+  if (!window) return el("p.warn", `No final window${since ? ` since ${moment(since)}` : ""} has usage under this name.`);
+  return [el("p", `Its last usage was in this ${duration(sizeS)} window:`), usageTable(status, [window]), note("The newest windows:")];
+}
+
+function usageTable(status, windows) {
+  return table(["Window", "State", "Meter", "Owner", "#Count", "#Value"], windows.toReversed().flatMap((window) => usageRows(status, window)));
 }
 
 /** The feed runs oldest first, so the newest are at the end of the last page. */
@@ -102,14 +166,14 @@ function adjustmentTable(status, { newest, count, complete }) {
   return [
     note(`${plural(count, "adjustment")} to windows of this size, beside their totals${part}.`),
     table(["Window", "Reason", "Meter", "Version", "#Count", "#Value"], newest.toReversed().map((each) => [
-      each.start.replace("T", " ").replace("Z", ""), each.reason, meterOf(each), versionLabel(status, each.version),
+      moment(each.start), each.reason, meterOf(each), versionLabel(status, each.version),
       signed(each.count), (each.aggregate ?? "sum") === "sum" ? signed(each.sum) : valueOf(each)])),
   ];
 }
 
 function usageRows(status, window) {
   const state = window.status === "pending" ? pill("muted", "pending") : pill("good", window.sealed ? "sealed" : "final");
-  const head = [clock(window.start), state];
+  const head = [dated(window.start, status.log_time), state];
   if (!window.totals?.length) return [[...head, window.totals && el("span.muted", "no usage"), "", "", ""]];
   return window.totals.map((row, index) =>
     [...(index ? ["", ""] : head), meterOf(row), versionLabel(status, row.owner), grouped(row.count), valueOf(row)]);

@@ -1,18 +1,20 @@
 // For each window size, a map of who owns each bucket (up) in each window (across), over the windows' states.
 
-import { byId, clock, colorOf, el, plural, show, versionLabel } from "./dom.js";
+import { byId, colorOf, dated, el, plural, show, versionLabel } from "./dom.js";
 
 const BUCKETS = 4096;
 const MAX_COLUMNS = 60;
+const DIGIT_PX = 7;
+const CELL_EDGES_PX = 4;
 const MAP_WIDTH = 2400;
 const MAP_HEIGHT = 512;
 
 export function showWindows(status, ledger) {
   const epochs = new Map(ledger.epochs.map((epoch) => [epoch.number, decode(epoch)]));
   const sizes = [...new Set(ledger.windows.map((window) => window.size))];
-  const tracks = sizes.map((size) => ledger.windows.filter((window) => window.size === size).slice(-MAX_COLUMNS));
+  const tracks = sizes.map((size) => newestThatFit(ledger.windows.filter((window) => window.size === size)));
   const order = bucketOrder([...epochs.values()]);
-  show("windows", tracks.map((windows) => track(windows, epochs)));
+  show("windows", tracks.map((windows) => track(windows, epochs, status.log_time)));
   byId("windows").querySelectorAll("canvas").forEach((canvas, i) => paint(canvas, tracks[i], epochs, order, status));
 
   const owners = new Set([...epochs.values()].flatMap((epoch) => Object.keys(epoch.counts)));
@@ -20,6 +22,14 @@ export function showWindows(status, ledger) {
     [...owners].map((version) => versionLabel(status, version)),
     ["pending", "final", "sealed"].map((state) => el("span", el(`i.window.${state}`), state)),
     el("span", "a number: amended to that version"));
+}
+
+/** A cell must be wide enough for its window's version, or 16 reads as 1. */
+function newestThatFit(windows) {
+  const digits = String(Math.max(...windows.map(({ version }) => version))).length;
+  const { clientWidth } = byId("windows").querySelector(".strip") ?? byId("windows");
+  const columns = Math.floor(clientWidth / (digits * DIGIT_PX + CELL_EDGES_PX));
+  return windows.slice(-Math.max(1, Math.min(MAX_COLUMNS, columns)));
 }
 
 /** Each version's buckets come as a bit set in Base64, lowest bucket first. */
@@ -67,14 +77,14 @@ function paint(canvas, windows, epochs, order, status) {
   });
 }
 
-function track(windows, epochs) {
+function track(windows, epochs, now) {
   const ends = [windows[0], windows[windows.length >> 1], windows.at(-1)];
   return el("div.track",
     el("div", el("b", `${windows[0].size} windows`), el("small.muted", "4,096 buckets")),
     el("div",
       el("canvas", { width: MAP_WIDTH, height: MAP_HEIGHT, role: "img", ariaLabel: "The owners of each window's buckets" }),
       el("div.strip", windows.map((window) => cell(window, epochs.get(window.epoch)))),
-      el("div.axis", [...new Set(ends)].map((window) => el("span", clock(window.start))))));
+      el("div.axis", [...new Set(ends)].map((window) => el("span", dated(window.start, now))))));
 }
 
 function cell(window, epoch) {

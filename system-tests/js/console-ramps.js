@@ -1,0 +1,188 @@
+// Follows a new cluster through successive ramps, and then kills two of its three nodes:
+// node console-ramps.js CHROMIUM URL PID PID
+
+import assert from "node:assert/strict";
+import { randomUUID } from "node:crypto";
+import { after, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { browser, call, command, page, press, problems, sees, token, url, withReply, withStatus } from "./browser.js";
+
+const otherNodes = process.argv.slice(4).map(Number);
+const TENANTS = Array.from({ length: 9 }, (_, i) => `<img src=x> tenant ${i}`);
+
+const send = (tenants, type, value, time = new Date()) => call("/v1/events", tenants.map((subject) =>
+  ({ specversion: "1.0", id: randomUUID(), source: "console", subject, type, time, data: { value } })));
+const startRamp = (version, more) => command({ command: "ramp_start", version, steps: [100], by: "buckets", ...more });
+const textOf = (part) => page.locator(part).innerText();
+const shoot = (name) => process.env.SCREENSHOTS && page.screenshot({ path: `${process.env.SCREENSHOTS}/${name}.png`, fullPage: true });
+
+async function lookUp(tenant) {
+  await page.getByLabel("Tenant").fill(tenant);
+  await press("#lookup", "Look up");
+  await sees("#usage", `Tenant “${tenant}”`);
+}
+
+async function whileSending(action) {
+  let sending = true;
+  const traffic = (async () => {
+    for (; sending; await sleep(300)) await send(TENANTS, "storage", 123456789.25);
+  })();
+  try {
+    await action();
+  } finally {
+    sending = false;
+    await traffic;
+  }
+}
+
+after(() => browser.close());
+await page.goto(`${url}/#token=${token}`);
+await send(["quiet"], "calls", 4242);
+
+test("the difference that ends a ramp is shown under each version's name", () => whileSending(async () => {
+  await command({ command: "deploy", version: "v2", settings: { scale: "1000" } });
+  await startRamp("v2", { expect_diff: ["storage"] });
+  await sees("#ramp", "at 100%");
+  const { ramp } = await call("/v1/status");
+  await sleep(Math.max(0, Date.parse(ramp.steps[0].at) - Date.now()));
+  const time = new Date();
+  await send(TENANTS, "storage", 1, time);
+  await send(["culprit"], "egress", 7, time);
+  await sees("#ramp", "Rolled back");
+  await sleep(3000);
+  await sees("#differences", "culprit");
+  await sees("#differences", "v2 against v1");
+  const cells = await page.locator("#differences tr", { hasText: "culprit" }).locator("td").allInnerTexts();
+  assert.deepEqual(cells, ["culprit", "egress", "7 (1)", "7,000 (1)"]);
+}));
+
+test("allowed differences in a later window do not hide it", () => withReply("/v1/comparisons", ({ comparisons }) => {
+  const ending = comparisons.findLast(({ forbidden }) => forbidden > 0);
+  comparisons.push({ ...ending, forbidden: 0, largest: ending.largest.filter(({ allowed }) => allowed) });
+}, async () => {
+  // The page asks again only when it has shown the last reply.
+  for (let i = 0; i < 3; i++) await page.waitForResponse("**/v1/comparisons*");
+  assert.match(await textOf("#differences"), /culprit/);
+}));
+
+test("every listed difference is shown", async () => {
+  for (const tenant of TENANTS) await sees("#differences", tenant);
+  assert.equal(await page.locator("main img").count(), 0, "a tenant's name became markup");
+});
+
+test("a tenant that has gone quiet does not look like a typo", async () => {
+  await lookUp("queit");
+  await sees("#usage", "has usage under this name");
+  await lookUp("quiet");
+  await sees("#usage", "Its last usage");
+  await sees("#usage", "4,242");
+  await shoot("wide");
+
+  const reachesFarBack = ({ pathname, searchParams }) => pathname === "/v1/usage" && Date.now() - Date.parse(searchParams.get("from")) > 150_000;
+  await page.route(reachesFarBack, (route) => route.fulfill({ status: 410, json: { detail: "past its retention" } }));
+  await lookUp("nobody");
+  await sees("#usage", "has usage under this name");
+  await page.unrouteAll();
+  await lookUp("quiet");
+});
+
+test("a phone breaks no amount or time, and cuts no window's version", async (t) => {
+  t.after(() => page.setViewportSize({ width: 1280, height: 720 }));
+  await page.setViewportSize({ width: 390, height: 800 });
+  const amended = (ledger) => {
+    ledger.windows = Array.from({ length: 60 }, () => ({ ...ledger.windows[0], version: 16 }));
+  };
+  await withReply("/v1/ledger", amended, async () => {
+    await sees(".strip", "16");
+    await shoot("phone");
+    const found = await page.evaluate(() => {
+      const cut = [...document.querySelectorAll("html, .card, .card > div, .strip .window")]
+        .filter((part) => part.scrollWidth > part.clientWidth).map((part) => part.textContent.slice(0, 40));
+      const broken = [];
+      const texts = document.createTreeWalker(document.querySelector("main"), NodeFilter.SHOW_TEXT);
+      while (texts.nextNode()) {
+        for (const { 0: digits, index } of texts.currentNode.data.matchAll(/\d[\d,.:-]*\d/g)) {
+          const range = new Range();
+          range.setStart(texts.currentNode, index);
+          range.setEnd(texts.currentNode, index + digits.length);
+          if (new Set([...range.getClientRects()].map(({ top }) => top)).size > 1) broken.push(digits);
+        }
+      }
+      return { cut: [...new Set(cut)], broken };
+    });
+    assert.deepEqual(found, { cut: [], broken: [] });
+  });
+});
+
+test("a new ramp shows no result of an earlier one, nor of empty windows", async () => {
+  await command({ command: "deploy", version: "v3" });
+  await startRamp("v3", { steps: [1, 100] });
+  while ((await call("/v1/comparisons?version=v3")).comparisons.length < 2) await sleep(200);
+  await sleep(1500);
+  await sees("#differences", "v3 has not been compared");
+  await whileSending(() => sees("#differences", "v3 against v1"));
+  await sees("#differences", "Identical");
+  await command({ command: "rollback" });
+  for (const version of ["v2", "v3"]) {
+    await command({ command: "ramp_set", version, percent: 1, by: "buckets" });
+    await sees("#differences", `${version} has not been compared with v1 in this ramp`);
+    await command({ command: "rollback" });
+  }
+});
+
+test("a double click on Pause pauses", async () => {
+  await command({ command: "rollback" });
+  await startRamp("v3", { steps: [2, 100] });
+  await press("main", "Pause");
+  // The second click comes after the page has changed, and where the first one was.
+  await sees("#ramp", "Paused");
+  await page.mouse.down({ clickCount: 2 });
+  await page.mouse.up({ clickCount: 2 });
+  await sleep(1500);
+  assert.equal((await call("/v1/status")).ramp.paused, true);
+});
+
+test("a wait for sealing has one alert", () => withStatus((status) => {
+  status.sealing_waits = [{ version: "v3", reason: "the base catches up" }];
+}, async () => {
+  await sees("#alerts", "the base catches up");
+  assert.equal(await page.locator("#alerts").getByText("the base catches up").count(), 1);
+}));
+
+test("each of 20 versions has its own colour", () => withStatus((status) => {
+  status.versions = Array.from({ length: 20 }, (_, i) => ({ ...status.versions[0], name: `v${i + 1}` }));
+}, async () => {
+  await sees("#versions", "v20");
+  const colours = await page.$$eval("#versions .swatch", (all) => all.map((each) => getComputedStyle(each).backgroundColor));
+  assert.equal(new Set(colours).size, 20);
+}));
+
+test("the trail goes back to its first entry", async () => {
+  const { entries } = await call("/v1/trail");
+  assert.ok(entries.length > 8);
+  await sees("#trail", entries[0].detail);
+  await page.route("**/v1/trail*", (route) => {
+    const long = [...Array.from({ length: 250 }, (_, i) => ({ ...entries[0], detail: `entry ${i}.` })), ...entries];
+    return route.fulfill({ json: { entries: long.slice(-new URL(route.request().url()).searchParams.get("limit")) } });
+  });
+  await press("main", "Load older entries");
+  await sees("#trail", "entry 0.");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("log time has its date, and so has a window of another day", async () => {
+  assert.match(await textOf("#summary"), /\d{4}-\d\d-\d\d \d\d:/);
+  await withReply("/v1/ledger", ({ windows }) => windows.forEach((each) => { each.start = "2020-01-02T03:04:00Z"; }),
+    () => sees(".axis", "2020-01-02 03:04:00"));
+});
+
+test("with two of three nodes down, the page says that events are not accepted", async () => {
+  assert.doesNotMatch(await textOf("#alerts"), /accepted/);
+  process.kill(-otherNodes[0], "SIGKILL");
+  await sees("#alerts", "is down");
+  assert.doesNotMatch(await textOf("#alerts"), /accepted/);
+  process.kill(-otherNodes[1], "SIGKILL");
+  await sees("#alerts", "Events are not being accepted");
+  await shoot("down");
+  assert.deepEqual(problems, []);
+});
