@@ -61,13 +61,20 @@ final class Operator {
         likesGuards = countsUsers || world.chance(0.35);
     }
 
-    void start(BooleanSupplier wanted) {
+    void start(BooleanSupplier wanted, boolean restored) {
         give(deploy());
         client.machine.every(world.between(900, 3000), wanted, () -> give(next()));
         client.machine.every(100, wanted, this::raceThePlan);
         client.machine.every(world.between(1000, 9000), wanted, this::uploadAChunk);
         if (likesGuards && world.chance(0.4)) {
             client.machine.every(1000, wanted, this::outliveAGuard);
+        } else if (likesGuards && world.dwellsOnCorrections) {
+            client.machine.every(500, wanted, this::failToPatchACandidate);
+        }
+        if (restored && world.chance(0.5)) { // While incomplete windows are still unsealed.
+            client.machine.after(
+                    world.between(1000, 8000),
+                    () -> give(new Command.Patch("v1", null, Map.of("scale", "5"), null, true)));
         }
     }
 
@@ -197,6 +204,14 @@ final class Operator {
                 give(rescale(ramp.from()));
             }
         });
+    }
+
+    /** Its guard may find a difference only afterwards, and must then still replace the build. */
+    private void failToPatchACandidate() {
+        Ramp ramp = decisions.state().config().ramp();
+        if (ramp != null && ramp.guard() != 0 && ramp.phase() == Status.Phase.RAMPING && world.chance(0.15)) {
+            client.command(new Command.Rollback(), rolledBack -> give(patchThatCannotLoad(ramp.candidate())));
+        }
     }
 
     private Command patchThatCannotLoad(String version) {

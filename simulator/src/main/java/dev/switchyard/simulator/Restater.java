@@ -103,9 +103,29 @@ final class Restater {
             Restatements.Attempt attempt = simulation.referee.books.restatements.began(span, version, build.settings());
             world.note(node.machine.name + " restates " + span + " with " + build);
             simulation.restated.add(span);
+            if (world.chance(0.3)) {
+                interrupt(node, span, newestAdjustment(), world.nowMs() + 2000);
+            }
             node.machine.onStart(emptyDisk -> attempt.inDoubt());
             node.handle(call, reply -> ended(attempt, span, version, reply));
         });
+    }
+
+    /** A fault seldom falls between two pieces of a run by chance. */
+    private void interrupt(Node node, Window span, long before, long untilMs) {
+        if (newestAdjustment() > before) {
+            node.machine.freeze();
+            world.after(world.between(500, 3000), node.machine::thaw);
+            if (world.chance(0.5)) {
+                abandon(span, reply -> {});
+            }
+        } else if (world.nowMs() < untilMs) {
+            world.after(5, () -> interrupt(node, span, before, untilMs));
+        }
+    }
+
+    private long newestAdjustment() {
+        return simulation.referee.ledger().reads().adjustments().newest();
     }
 
     private void ended(Restatements.Attempt attempt, Window span, String version, ApiCall.Reply reply) {

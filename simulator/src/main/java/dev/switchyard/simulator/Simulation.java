@@ -185,7 +185,7 @@ final class Simulation {
         faults.start(client.machine, () -> troubled);
         traffic = new Traffic(world, settings, client, restated);
         traffic.start(() -> troubled);
-        new Operator(world, settings, client, referee.decisions).start(() -> troubled);
+        new Operator(world, settings, client, referee.decisions).start(() -> troubled, earlier != null);
         new Accountant(this).start(() -> troubled);
         if (world.dwellsOnCorrections || world.chance(0.3)) {
             new Restater(this).start(() -> troubled);
