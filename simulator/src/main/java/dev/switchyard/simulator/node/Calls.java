@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 record Calls(Cluster cluster, Machine from) implements GroupCaller {
     private static final long RETRY_MS = 150;
 
+    /** Longer than a log waits for its backfills before it answers. */
+    private static final long LEAST_TRY_MS = 2500;
+
     /** A node waits minutes for a replay, which is longer than a whole run. */
     private static final long MOST_PATIENCE_MS = 16_000;
 
@@ -32,7 +35,9 @@ record Calls(Cluster cluster, Machine from) implements GroupCaller {
         }
         long patienceMs = Math.min(timeout.toMillis(), MOST_PATIENCE_MS);
         CompletableFuture<Bytes> result = new CompletableFuture<>();
-        attempt(new Call(group, method, body.bytes(), patienceMs / 2, nowMs() + patienceMs), result);
+        attempt(
+                new Call(group, method, body.bytes(), Math.max(LEAST_TRY_MS, patienceMs / 2), nowMs() + patienceMs),
+                result);
         return result;
     }
 
