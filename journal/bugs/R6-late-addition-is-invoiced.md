@@ -20,7 +20,10 @@ Any earlier addition may have been lost too, so the list has all of the build's 
 
 **Wrong guess.** At first the span was to be one for all sizes, as for an unfinished restatement. But the patch recomputes the unsealed hour, and that is then right while its sealed minutes are not.
 
-**What is left.** The ledger hears of it at the next tick, about a second after `status`. An addition that never comes, because its process has ended, is never reported.
+**The gap.** The ledger hears of it at the next tick, and `status` used to show it up to a second before. Now `status` shows it once the ledger has the order. Having each invoice ask control instead
+would cost every read a call, and stop invoices while control has no leader. The gap was too narrow for a test on real processes to hit, so `StuckStatusTest` holds the ledger back.
+
+**What is left.** While the ledger or control does not answer, or log time stands still, `status` says that, and shows the addition at once. The trail and the node's log have it a tick early. An addition that never comes, because its process has ended, is never reported.
 One of a [replaced build](N-replaced-build-adds-late.md) is.
 
-**Test.** `HostileJobsTest.anAdditionAfterItsWindowSealedIsReportedThroughARestartAndRestated` and `LateAdditionsTest`.
+**Test.** `HostileJobsTest.anAdditionAfterItsWindowSealedIsReportedThroughARestartAndRestated` and `LateAdditionsTest`. `LateAdditionInvoicesTest` has PostgreSQL and a restore.
