@@ -55,6 +55,10 @@ Volumes on disk beyond what can be swept bound it too. If that is shorter than t
 
 `remembered_since` at the upgrade was the simpler choice. But a cluster that was an hour old would have been held to an hour, and a young busy one to more than it could keep.
 
+A tester upgraded real clusters of 0.4 at 10,000 events/s, in generations of 50,000. With memory for 1.5M or 1.8M identities, the fitted span held, with no 429 after the restart. With 600,000, nodes were full now and then,
+and the rate fell to 40 to 60%, mostly with no forecast. The likely cause is that a generation was more than the 3% of memory that is left while volumes move to disk; at real sizes that takes a rate that fills memory within 8 minutes.
+Leaving 0.4's volumes on disk out of the fit was tried: it cut a span of 6 minutes, which held, to 4, so it was dropped.
+
 ## Cost
 
 While identities fit in memory, an event takes the same path as before. `bench --load bare --rate 200000 --seconds 20 --ramp none`, with `--remember 24h`, twice each in turn on a busy machine:

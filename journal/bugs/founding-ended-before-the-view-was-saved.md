@@ -1,6 +1,6 @@
 # A founding that was cut short could hang for good
 
-**Found by** a model that killed founders within a second of their founding, and wiped one. It showed in one of about 35 rounds.
+**Found by** a model that killed founders within a second of their founding, and wiped one. It showed in one of 29 rounds, and in none of 44 after the fix.
 
 **How it showed.** All three nodes ran, none opened its HTTP port, and no group had a leader. No event had been accepted.
 
