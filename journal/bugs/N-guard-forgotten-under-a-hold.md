@@ -10,4 +10,4 @@
 
 **Cost.** None to speak of.
 
-**Test.** `SimulatorTest.aGuardOutlastsAWindowThatAHoldKeepsFromSealing`.
+**Test.** `GuardUnderHoldTest` gives the ledger those entries. It first replayed the seed, but any change to what is simulated gives a seed another run.
