@@ -12,6 +12,6 @@ The same went for one that came between a patch and its fence, or just after a `
 **Cost.** For a replaced build it doubts more than it must: windows that its successor recomputed, and those that the successor backfilled. An adjustment names only its version.
 What nodes stored under 0.4 is not reported, since those spans may have been put right by a recompute long ago.
 
-**What is left.** `restate --later-backfills` passes for a restatement. If a build's late addition comes only after its span was handed to another, that span is not doubted.
+**The same kind.** `restate --later-backfills` passed for a restatement, so a span that was handed over before the report was not doubted. The ledger now keeps which build its rows are from.
 
 **Test.** `RestatingBuildTest.itsLateAdditionSpoilsTheInvoiceThoughItsVersionIsRetired`, `LateUseTest` and `LateAdditionsTest`.

@@ -119,14 +119,31 @@ class LateAdditionsTest {
         AdjustmentBlock noRow = AdjustmentBlock.empty(new Window(10, START_S), Partitioner.bucket("acme"), "v2");
         AdjustmentSlice.cut(new AdjustmentSlice.Basis(0, 1, 1), 1, List.of(noRow), Bytes.EMPTY, 1000)
                 .forEach(this::take);
-        take(Restaters.mark(START_S + 50, START_S + 100, "v2", "v2-b1"));
-        take(Restaters.mark(START_S + 90, START_S + 100, "v3", "v3-b2"));
+        restate(50, 100, "v2", "v2-b1");
+        restate(90, 100, "v3", "v3-b2");
         take(RestateRuns.beginning(7, new Window(100, START_S), "v2", "v2-b1", false));
         doubt(0);
 
         take(RestatedSpans.finishing(START_S, START_S + 100).ofRun(7));
 
         assertThat(refused("acme")).isEqualTo("x....xxxx. .x");
+    }
+
+    @Test
+    void handingOverASpansLaterBackfillsLeavesItsRowsInDoubtUntilItIsRestated() {
+        restate(0, 100, "v2", "v2-b1");
+        take(Restaters.mark(START_S, START_S + 50, "v3", "v3-b2"));
+        take(Restaters.mark(START_S + 50, START_S + 100, "v3", "v3-b2"));
+        restate(50, 100, "v3", "v3-b2");
+        doubt(0);
+
+        assertThat(refused("acme")).isEqualTo("xxxxx..... x.");
+    }
+
+    private void restate(long fromS, long untilS, String version, String build) {
+        take(RestateRuns.beginning(1, new Window(untilS - fromS, START_S + fromS), version, build, false));
+        take(Restaters.mark(START_S + fromS, START_S + untilS, version, build).ofRun(1));
+        take(RestateRuns.ending(1));
     }
 
     private void ownFrom(long afterS, Map<String, BucketSet> owners, @Nullable GuardTerms guard) {

@@ -26,7 +26,7 @@ public final class AdjustmentBook {
                 || new RestateRuns(store).take(slice)
                 || new RestatedSpans(store).take(slice, newest)
                 || new LostCorrections(store).take(basis)
-                || new Restaters(store).take(basis)
+                || new Restaters(store).take(slice)
                 || new StaleBackfills(store).take(basis)) {
             return;
         }

@@ -13,6 +13,7 @@ final class AdjustmentKeys {
     static final byte[] RESTATERS = key('V');
     static final byte[] OLDER_RESTATERS = key('I');
     static final byte[] INHERITED_RESTATERS = key('H');
+    static final byte[] HANDED_OVER = key('J');
     static final byte[] STALE = key('D');
     static final byte[] RUNS = key('L');
     static final byte[] BEGUN = key('O');

@@ -50,15 +50,20 @@ public record LateAdditions(AdjustmentView view, Routing routing, Settings setti
                     .toList();
             doubts.clear();
             doubts.addAll(rest);
-            if (span.build().equals(order.build())) {
-                settings.windowsS()
-                        .forEach(sizeS -> join(
-                                within(span.fromS(), span.untilS(), sizeS, order.version(), BucketSet.ALL), doubts));
-            }
+            addIfRestatedBy(order, span, doubts);
         }
+        new Restaters(view.store()).handedOver().all().forEach(span -> addIfRestatedBy(order, span, doubts));
         new LostCorrections(view.store()).addAll(doubts);
         // Its finishing would pass for the remedy.
         new RestateRuns(view.store()).endThoseOf(order.build());
+    }
+
+    private void addIfRestatedBy(LedgerOrder order, Restaters.Span span, List<LostCorrection> doubts) {
+        if (span.build().equals(order.build())) {
+            for (long sizeS : settings.windowsS()) {
+                join(within(span.fromS(), span.untilS(), sizeS, order.version(), BucketSet.ALL), doubts);
+            }
+        }
     }
 
     private long firstDueAfterS(long sizeS, long tickS) {

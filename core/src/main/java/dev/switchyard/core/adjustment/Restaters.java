@@ -5,13 +5,18 @@ import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** The builds that spans were restated with. Each computes the later backfills of the windows within its span. */
 public record Restaters(SortedStore store) {
     static final int MARK = -4;
 
     /** @param number counts restatements from 1 */
-    public record Span(long number, long fromS, long untilS, String version, String build) {}
+    public record Span(long number, long fromS, long untilS, String version, String build) {
+        private Span between(long firstS, long pastS) {
+            return new Span(number, Math.max(fromS, firstS), Math.min(untilS, pastS), version, build);
+        }
+    }
 
     /** It travels as a slice without bytes. */
     public static AdjustmentSlice mark(long fromS, long untilS, String version, String build) {
@@ -35,13 +40,28 @@ public record Restaters(SortedStore store) {
         return new StoredList<>(store, AdjustmentKeys.RESTATERS, Span.class);
     }
 
-    /** Returns whether it was a mark. */
-    boolean take(AdjustmentSlice.Basis basis) {
+    /** Spans whose later backfills have gone to another build, each with a build that its rows are still from. */
+    StoredList<Span> handedOver() {
+        return new StoredList<>(store, AdjustmentKeys.HANDED_OVER, Span.class);
+    }
+
+    /** Returns whether it was a mark. One that comes without a run has computed nothing again. */
+    boolean take(AdjustmentSlice slice) {
+        AdjustmentSlice.Basis basis = slice.basis();
         if (basis.partition() != MARK) {
             return false;
         }
         long number = all().stream().mapToLong(Span::number).max().orElse(0) + 1;
-        list().removeIf(old -> basis.from() <= old.fromS && old.untilS <= basis.through());
+        Predicate<Span> within = old -> basis.from() <= old.fromS && old.untilS <= basis.through();
+        if (slice.run() == 0) {
+            all().stream()
+                    .map(old -> old.between(basis.from(), basis.through()))
+                    .filter(part -> part.fromS < part.untilS)
+                    .forEach(handedOver()::add);
+        } else {
+            handedOver().removeIf(within);
+        }
+        list().removeIf(within);
         list().add(new Span(
                 number,
                 basis.from(),
