@@ -14,7 +14,7 @@ Any earlier addition may have been lost too, so the list has all of the build's 
 | Spared | Why |
 | --- | --- |
 | Other versions' buckets, and all windows of a version that only ran in shadow | It computed none of their rows. |
-| Windows under a guard that allows no difference | They matched the base's. |
+| Windows that have sealed under a guard that allows no difference | They matched the base's. [Unsealed ones](N-late-addition-then-waiver.md) may yet be waived. |
 | Windows that had sealed 300 s before a patched build's fence | An older build made them. |
 | Windows that another build has restated | That replaced every row. |
 

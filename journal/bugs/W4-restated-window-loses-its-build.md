@@ -14,7 +14,7 @@
 
 **Fix.** Before it restates, a node has control keep the build and its jar, and a backfill runs that build. No fence applies to it.
 At the upgrade, one node asks the same for the spans of 0.4. For 0.3, the ledger makes the spans from the restated adjustments, which name their version, and control keeps
-the build that this version has at the upgrade. Those spans do not count as restatements, so that the backfills in an old log are taken as they were.
+that version's build, [unless it was ever patched](N-patched-version-stands-for-old-restater.md). Those spans do not count as restatements, so that the backfills in an old log are taken as they were.
 A log's new leader therefore asks the ledger how it stands before its first step.
 
 **What that broke.** A patch used to mend a backfill on which the restating version failed, and `restate` waits for such a backfill. With a kept build nothing could have ended that wait.
