@@ -19,7 +19,7 @@ with one late event would retry for ever, the Kafka source would stop, and prese
 
 **Why `--give-up N` takes a number.** The counts never fall, so without an option a nightly job would fail for ever. A bare flag would hide the next loss. The number must be exact.
 
-**Cost.** In a flood, late events get `unknown` and are sent again. So can part of one request that brings a node over 4 MiB of them: send again only those.
+**Cost.** In a flood, late events get `unknown` and are sent again. So can part of one request that brings a node over 4 MiB of them, until it has been [sent a few times](N-large-late-request-never-answered.md).
 `dropped` also counts events that were billed before their file went: a store cannot tell afterwards.
 
 **A wrong first try** let a peer leave 32 MiB unanswered, so that one large request would get all its verdicts. In a flood, copies then timed out after the work was done, and present events waited behind them.

@@ -225,6 +225,31 @@ class RefusalsTest extends IngestFixture {
         assertThat(refusals.listing().late(null, null, 1).join().dropped()).isZero();
     }
 
+    @Test
+    void aRequestWithMoreLateEventsThanAreCopiedAtOnceIsAnsweredAfterSomeWholeResends() throws Exception {
+        int perRun = 40;
+        byte[] tooLate = new byte[perRun];
+        Arrays.fill(tooLate, Verdict.TOO_LATE.code());
+        Refusals refusals = first.ingest.refusals();
+        PartitionIngress refusing = refusals.around((partition, sent) ->
+                CompletableFuture.completedFuture(new Verdicts(Verdicts.Outcome.JUDGED, 1, tooLate)));
+        List<Bytes> runs = IntStream.range(0, 12)
+                .mapToObj(run -> largeEvents(run * perRun, perRun))
+                .toList();
+
+        long unanswered = runs.size();
+        for (int resend = 0; resend < 2 * runs.size() && unanswered > 0; resend++) {
+            List<CompletableFuture<Verdicts>> told =
+                    runs.stream().map(run -> refusing.submit(0, run)).toList();
+            unanswered = told.stream()
+                    .filter(verdicts -> verdicts.join().get(0) != Verdict.TOO_LATE)
+                    .count();
+        }
+
+        assertThat(unanswered).isZero();
+        assertThat(lateIds(refusals.listing())).hasSize(runs.size() * perRun);
+    }
+
     private static Bytes largeEvents(int firstId, int count) {
         Encoder run = new Encoder();
         Bytes name = Bytes.utf8("n");

@@ -20,11 +20,11 @@ final class RefusalKeys {
 
     static final int LENGTH = 1 + 2 * HASH_BYTES;
 
-    private final MessageDigest sha256;
+    private final MessageDigest sha256 = sha256();
 
-    RefusalKeys() {
+    static MessageDigest sha256() {
         try {
-            sha256 = MessageDigest.getInstance("SHA-256");
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }

@@ -12,6 +12,7 @@ import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcRegistry;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.EnumMap;
 import java.util.HashSet;
@@ -40,6 +41,7 @@ public final class Refusals implements AutoCloseable {
     private final ClusterLink link;
     private final Map<RefusalList, RefusalKeeper> keepers = new EnumMap<>(RefusalList.class);
     private final RefusalCopier copier;
+    private final RecentlyKept recentlyKept = new RecentlyKept();
     private final RefusalRefiller refiller;
     private final RefusalListing listing;
     private final LateListRecord record;
@@ -155,6 +157,7 @@ public final class Refusals implements AutoCloseable {
             return CompletableFuture.completedFuture(verdicts);
         }
         Map<RefusalList, RefusalBatch.Builder> batches = new EnumMap<>(RefusalList.class);
+        RecentlyKept.Key late = new RecentlyKept.Key();
         EventReader event = new EventReader(events);
         for (int index = 0; event.next(); index++) {
             Verdict verdict = verdicts.get(index);
@@ -165,15 +168,32 @@ public final class Refusals implements AutoCloseable {
                 Bytes record = new Bytes(event.array(), event.offset(), event.length());
                 batches.computeIfAbsent(list, this::begin)
                         .add(new Refusal(self, verdicts.loggedAtS(), verdicts.codes()[index], detail, false, record));
+                if (list == RefusalList.LATE) {
+                    late.add(verdicts.codes()[index], record);
+                }
             }
         }
         CompletableFuture<Verdicts> kept = CompletableFuture.completedFuture(verdicts);
         for (Map.Entry<RefusalList, RefusalBatch.Builder> batch : batches.entrySet()) {
-            kept = kept.thenCombine(
-                    keep(batch.getValue()),
-                    (soFar, copied) -> copied || batch.getKey() != RefusalList.LATE ? soFar : withoutLate(soFar));
+            kept = batch.getKey() == RefusalList.LATE
+                    ? kept.thenCombine(
+                            keepLate(batch.getValue(), late.build()),
+                            (soFar, copied) -> copied ? soFar : withoutLate(soFar))
+                    : kept.thenCombine(keep(batch.getValue()), (soFar, copied) -> soFar);
         }
         return kept;
+    }
+
+    private CompletableFuture<Boolean> keepLate(RefusalBatch.Builder gathered, ByteBuffer key) {
+        if (recentlyKept.has(key)) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return keep(gathered).thenApply(copied -> {
+            if (copied) {
+                recentlyKept.add(key);
+            }
+            return copied;
+        });
     }
 
     /** A sender drops a refused event, so this node would have the only record of usage that can still be billed. */
