@@ -1,7 +1,7 @@
--- Spans that are missed as 'unsealed' or 'uncorrected' stay in the view: nobody has better totals for them.
+-- Spans that are missed as 'unsealed' or 'uncorrected' stay in this view: nobody has better totals for them.
 -- A restated value replaces all before it, and a backfilled one merges. Merging a latest or distinct value needs state
 -- that totals does not hold, so the sink stores the cluster's result with the backfill, once the window is sealed.
-CREATE OR REPLACE VIEW adjusted_totals AS
+CREATE VIEW known_totals AS
 SELECT window_s, window_start, tenant, meter, aggregate, dimensions,
     sum(count)::bigint AS count, sum(sum) AS sum, sum(without_value)::bigint AS without_value,
     CASE
@@ -31,5 +31,50 @@ FROM (
             WHERE windows.window_s = parts.window_s AND windows.window_start = parts.window_start AND sealed))
 ) AS marked
 GROUP BY window_s, window_start, tenant, meter, aggregate, dimensions;
+
+-- Stable, so that a query's conditions are pushed down to it, and costly, so that they are tested first.
+CREATE FUNCTION refuse_missed(span missed, window_start timestamptz) RETURNS text
+LANGUAGE plpgsql STABLE PARALLEL SAFE COST 1000 AS $$
+BEGIN
+    RAISE EXCEPTION 'the totals of the % s window at % cannot be trusted: the table missed lists % to % as %',
+        span.window_s, window_start, span.since, span.until, span.reason
+    USING HINT = 'Limit window_s and window_start in WHERE to other windows, or read what there is from known_totals.';
+END $$;
+
+-- A sum that leaves a window out is as wrong as one with bad rows, so a query that reaches a missed window fails.
+-- The refusal stands for each column too, or a condition on a tenant would drop the row before it is raised. No two
+-- columns are the same expression, or the planner would find that conditions on both cannot hold.
+CREATE OR REPLACE VIEW adjusted_totals AS
+SELECT * FROM known_totals
+UNION ALL
+SELECT missed.window_s, window_start, refusal || 'tenant', refusal || 'meter', refusal || 'aggregate', refusal::jsonb,
+    refusal::bigint, refusal::numeric, -refusal::bigint, -refusal::numeric
+FROM missed
+JOIN sizes ON sizes.window_s = missed.window_s AND copied
+CROSS JOIN LATERAL (
+    SELECT extract(epoch FROM greatest(since, kept_from, 'epoch'))::bigint AS first_s,
+        extract(epoch FROM least(until, '9999-01-01Z'))::bigint - missed.window_s AS last_s
+) AS bounds
+-- A span can be decades long, so at most 1,000 of its windows stand for it, with its ends and those that have rows.
+-- A query that meets none of them lies inside the span, and gets no rows at all.
+CROSS JOIN LATERAL (
+    SELECT to_timestamp(start_s) AS window_start
+    FROM generate_series(last_s, first_s, -missed.window_s * (1 + abs(last_s - first_s) / missed.window_s / 1000)) AS start_s
+    UNION ALL
+    SELECT since WHERE since >= kept_from
+    UNION ALL
+    SELECT window_start FROM windows WHERE window_s = missed.window_s AND window_start >= since AND window_start < until
+    UNION ALL
+    SELECT window_start FROM adjustments WHERE window_s = missed.window_s AND window_start >= since AND window_start < until
+) AS starts
+CROSS JOIN LATERAL (
+    SELECT CASE
+        WHEN reason <> 'expired' OR NOT EXISTS (
+            SELECT FROM windows WHERE window_s = missed.window_s AND window_start = starts.window_start AND sealed)
+        THEN refuse_missed(missed, window_start)
+    END AS refusal
+) AS verdict
+-- What had expired before the schema's past begins is listed in every schema, and would fail each query without a start.
+WHERE since > '-infinity' AND refusal IS NOT NULL;
 
 UPDATE feed SET format = 7;
