@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the tables {@code sizes} and {@code missed}, by which the view leaves out windows whose totals are not known. A
+ * Keeps the tables {@code sizes} and {@code missed}, by which the view refuses windows whose totals are not known. A
  * missing window may be empty, so only the time can tell that one expired before it was copied.
  */
 record Coverage(Sql sql, Schema schema, Settings settings) {
@@ -54,9 +54,10 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
     void noteIncomplete(History history) {
         schema.requireOwned();
         sql.update("DELETE FROM missed WHERE reason IN ('incomplete', 'unsealed')");
+        Inheritance inheritance = new Inheritance(history, settings);
         for (long sizeS : settings.windowsS()) {
             if (schema.selection().has(sizeS)) {
-                new Inheritance(history, settings).incomplete(sizeS).forEach(span -> missUncopied(sizeS, span));
+                inheritance.incomplete(sizeS).forEach(span -> missUncopied(sizeS, span, inheritance));
             }
         }
         sql.commit();
@@ -102,8 +103,8 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
         sql.commit();
     }
 
-    /** A window that the old cluster gave as final stays in the view: there is no other copy. It is listed unless it had sealed. */
-    private void missUncopied(long sizeS, Inheritance.Span span) {
+    /** A window that the old cluster gave as final stays in {@code known_totals}: there is no other copy. It is listed unless it had sealed before the next cluster was founded. */
+    private void missUncopied(long sizeS, Inheritance.Span span, Inheritance inheritance) {
         long sinceS = span.sinceS();
         for (String found : sql.query(
                 "SELECT " + Sql.WINDOW + " FROM windows"
@@ -114,6 +115,13 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
             Window copied = Sql.window(found);
             missIncomplete(sizeS, sinceS, copied.startS());
             sinceS = copied.endS();
+            if (inheritance.wasOpenInTwoClusters(copied)) {
+                sql.update(
+                        "INSERT INTO missed VALUES (?, ?, ?, 'unsealed') ON CONFLICT DO NOTHING",
+                        sizeS,
+                        Instant.ofEpochSecond(copied.startS()),
+                        Instant.ofEpochSecond(copied.endS()));
+            }
         }
         missIncomplete(sizeS, sinceS, span.untilS());
         sql.update(
@@ -155,7 +163,7 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
         if (missed) {
             LOG.warn(
                     "Windows of {} before {} expired before the sink had them sealed. The table missed lists them, and"
-                            + " adjusted_totals leaves them out",
+                            + " adjusted_totals refuses them",
                     Durations.format(sizeS),
                     expired);
         }

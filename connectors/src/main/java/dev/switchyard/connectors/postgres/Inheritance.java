@@ -35,6 +35,15 @@ record Inheritance(History history, Settings settings) {
         return window.startS() < (era == null ? history.newest() : era).completeFromS();
     }
 
+    /** Whether a restored cluster could take events for the window while the one before it could still seal it without them. */
+    boolean wasOpenInTwoClusters(Window window) {
+        List<Era> eras = history.eras();
+        return eras.subList(1, eras.size()).stream().anyMatch(era -> {
+            long foundedS = era.equals(history.newest()) ? history.foundedS() : era.foundedS();
+            return window.startS() < era.completeFromS() && foundedS != 0 && foundedS < settings.sealsAtS(window);
+        });
+    }
+
     List<Span> incomplete(long sizeS) {
         List<Span> spans = new ArrayList<>();
         Long sinceS = null;

@@ -92,14 +92,16 @@ final class Restoration {
         return Era.thatSealed(window, eras(), settings);
     }
 
-    /** An earlier cluster that ran until the restore began can have accepted events up to max-future later. */
     long completeFromS() {
         if (!wanted) {
             return Long.MIN_VALUE;
         }
-        return nothingLost && !isAwaited()
-                ? eras().get(eras().size() - 1).completeFromS()
-                : Math.max(begunS, progress.firstTickS()) + settings.maxFutureS() + 1;
+        return nothingLost && !isAwaited() ? eras().get(eras().size() - 1).completeFromS() : acceptableThroughS() + 1;
+    }
+
+    /** An earlier cluster that ran until the restore began can have accepted events up to max-future later. */
+    private long acceptableThroughS() {
+        return Math.max(begunS, progress.firstTickS()) + settings.maxFutureS();
     }
 
     Origin origin(Window window) {
@@ -246,9 +248,9 @@ final class Restoration {
                 && !Sealing.covers(order.sealedS(), window, routing, settings);
     }
 
-    /** An event with a later time has not counted in any earlier cluster, or its identity is here. Only a proven backup can tell. */
+    /** An event with a later time has not counted in any earlier cluster, or its identity is here. */
     long inheritedThroughS() {
-        return newestEventS;
+        return Math.min(newestEventS, acceptableThroughS());
     }
 
     private long firstUnsealedS(long sizeS) {

@@ -108,6 +108,9 @@ public record IdentityRoutes(Charter charter, Partitions partitions, GroupCaller
         if (index < 0) {
             throw new RpcException(RpcException.Kind.FAILED, "the log's newest identities are not in its files yet");
         }
+        if (store.forgottenThroughS() == Long.MAX_VALUE) {
+            throw new RpcException(RpcException.Kind.FAILED, "the log has yet to hear what its cluster inherited");
+        }
         KeySeeds own = new KeySeeds(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
         List<KeySeeds> keys =
                 Stream.concat(Stream.of(own), state.carriedKeys().stream()).toList();

@@ -130,7 +130,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         Charter charter = config.charter();
         IdentityKey key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
         TimelineFeed timeline = new TimelineFeed(config.self().name(), wall, link::latestRealTimeMs);
-        inheritance = new Inheritance(charter, timeline::get, ledger::inheritedThroughS);
+        inheritance = new Inheritance(charter, ledger::inheritedThroughS);
         AtomicInteger leading = new AtomicInteger();
         WorkerWarmUp workerWarmUp = new WorkerWarmUp(workers, link, () -> leading.get() > 0);
         warmUp.include(workerWarmUp::isRunning);
@@ -179,6 +179,8 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
 
     public void timelineChanged() {
         shared.workerWarmUp.look();
+        // Live events do not wait for it, and are flagged as if they may have counted until it is known.
+        var unused = inheritance.learn();
         shared.timeline.update(shared.link.timeline(), () -> machines.values().forEach(PartitionMachine::wake));
     }
 

@@ -284,6 +284,7 @@ class RestoreTest {
         assertThat(standby.read(meanwhile).origin()).isEqualTo(Origin.INCOMPLETE);
         assertThat(standby.read(new Window(60, HOUR_S + DAY_S + 300)).origin()).isEqualTo(Origin.INCOMPLETE);
         assertThat(standby.read(new Window(60, HOUR_S + DAY_S + 360)).origin()).isEqualTo(Origin.OWN);
+        assertThat(standby.state.reads().inheritedThroughS()).contains(HOUR_S + DAY_S + SETTINGS.maxFutureS());
     }
 
     @Test
@@ -416,7 +417,7 @@ class RestoreTest {
     @Test
     void onlyAProvenBackupShowsThatNothingCountedAfterItsLastRowOrAdjustment() throws IOException {
         Ledger old = withSealedHour();
-        assertThat(inheritedThroughS(old, false)).isEqualTo(Long.MAX_VALUE);
+        assertThat(inheritedThroughS(old, false)).isEqualTo(old.state.timeS() + 60 + SETTINGS.maxFutureS());
         assertThat(inheritedThroughS(old, true)).isEqualTo(MINUTE.endS() - 1);
 
         Window later = new Window(60, HOUR_S + 600);

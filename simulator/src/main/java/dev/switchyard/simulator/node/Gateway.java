@@ -93,7 +93,7 @@ final class Gateway {
                         new NoThreads(task -> world.scripts.start(node.machine, task)))
                 .routes());
         forMending = new LogForMending(ledger::summary, world::nowMs);
-        inheritance = new Inheritance(node.cluster.charter, node::timeline, ledger::inheritedThroughS);
+        inheritance = new Inheritance(node.cluster.charter, ledger::inheritedThroughS);
         mender = new Mender(restating);
     }
 

@@ -2,6 +2,7 @@ package dev.switchyard.system.connect;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -385,7 +386,7 @@ class PostgresSinkTest {
                 .forEach(statement -> postgres.sql(statement.group().replace("publisher", "subscriber")));
         assertThat(postgres.sql("""
                 SELECT DISTINCT 'publisher.' || table_name FROM information_schema.columns
-                WHERE table_schema IN ('publisher', 'subscriber') AND table_name <> 'adjusted_totals'
+                WHERE table_schema IN ('publisher', 'subscriber') AND table_name NOT IN ('adjusted_totals', 'known_totals')
                 GROUP BY table_name, column_name, data_type HAVING count(*) = 1"""))
                 .doesNotContain("publisher.feed")
                 .isNotEmpty()
@@ -543,6 +544,7 @@ class PostgresSinkTest {
             assertThat(postgres.sql("SELECT window_s || ' ' || reason FROM cut.missed"
                             + " WHERE tstzrange(since, until) @> '" + last + "'::timestamptz ORDER BY 1"))
                     .containsExactly("2 incomplete", "4 incomplete");
+            assertNoInvoice("cut", last.minusSeconds(60), last.plusSeconds(60), "incomplete");
         }
     }
 
@@ -569,9 +571,38 @@ class PostgresSinkTest {
 
             assertThat(inView("outlasts")).containsExactly("2 5", "4 5");
             assertThat(missed("outlasts", sent)).containsExactly("2 unsealed", "4 unsealed");
+            Instant start = Instant.ofEpochSecond(Events.window(sent).startS());
+            assertNoInvoice("outlasts", start, start.plusSeconds(2), "unsealed");
             assertThat(postgres.sql("SELECT reason FROM outlasts.missed"
                             + " WHERE window_s = 2 AND tstzrange(since, until) @> '" + later + "'::timestamptz"))
                     .containsExactly("expired");
+        }
+    }
+
+    @Test
+    void whatTheOldClusterSealedBesideAStandbyIsNeitherBackfilledAgainNorInvoiced(@TempDir Path dir)
+            throws IOException {
+        Path backup = dir.resolve("history.backup");
+        CLUSTER.done("backup", backup);
+
+        try (TestCluster standby = TestCluster.awaitingRestore(SETTINGS).start()) {
+            Instant later = Instant.now().plusSeconds(SETTINGS.maxFutureS() + 1);
+            TestCluster.await("max-future has passed", () -> Instant.now().isAfter(later));
+            Instant sent = send(CLUSTER, "beside", 5);
+            // A sender that has switched already.
+            Events.send(standby, Events.json("beside", "calls", 70, Instant.now(), 70));
+            awaitSealed(CLUSTER, sent);
+            sink(CLUSTER, "beside").exits(0);
+            Path again = Files.writeString(dir.resolve("again.jsonl"), Events.json("beside", "calls", 5, sent, 5));
+
+            standby.run("send", again, "--backfill").exits(1);
+            standby.done("restore", backup);
+            standby.run("send", again, "--backfill").exits(1);
+            sink(standby, "beside").exits(0);
+
+            assertThat(inView("beside")).containsExactly("2 5", "4 5");
+            Instant start = Instant.ofEpochSecond(Events.window(sent).startS());
+            assertNoInvoice("beside", start, start.plusSeconds(2), "unsealed");
         }
     }
 
@@ -638,11 +669,15 @@ class PostgresSinkTest {
         sink(CLUSTER, "halved").exits(0);
         assertThat(inView("halved")).containsExactly("2 12", "4 12");
         assertThat(missed("halved", to.minusSeconds(1))).containsExactly("2 uncorrected", "4 uncorrected");
+        assertNoInvoice("halved", from, to, "uncorrected");
+        assertThat(postgres.sql(invoice("halved", from.minusSeconds(600), from)))
+                .isEmpty();
 
         CLUSTER.done("restate", "--from", from, "--to", to, "--with", "v1");
         sink(CLUSTER, "halved").exits(0);
         assertThat(inView("halved")).containsExactly("2 11", "4 11");
         assertThat(missed("halved", to.minusSeconds(1))).isEmpty();
+        assertThat(postgres.sql(invoice("halved", from, to))).containsExactly("11");
     }
 
     @Test
@@ -662,6 +697,7 @@ class PostgresSinkTest {
             sink(own, "held").exits(0);
 
             assertThat(missed("held", time)).containsExactly("2 expired");
+            assertNoInvoice("held", time.minusSeconds(60), time.plusSeconds(60), "expired");
         }
     }
 
@@ -676,6 +712,21 @@ class PostgresSinkTest {
         @Override
         public void process(Event event, Meters meters) {
             meters.addAsSent();
+        }
+    }
+
+    /** The manual's query. */
+    private static String invoice(String schema, Instant from, Instant to) {
+        return "SELECT sum(sum) FROM %s.adjusted_totals WHERE window_s = 2 AND window_start >= '%s' AND window_start < '%s'"
+                        .formatted(schema, from, to)
+                + " GROUP BY tenant, meter";
+    }
+
+    /** Also for a tenant that has no row there, since its rows may be what is missing. */
+    private static void assertNoInvoice(String schema, Instant from, Instant to, String reason) {
+        String all = invoice(schema, from, to);
+        for (String query : List.of(all, all.replace("WHERE", "WHERE tenant = 'absent' AND meter = 'calls' AND"))) {
+            assertThatThrownBy(() -> postgres.sql(query)).hasMessageContainingAll("cannot be trusted", "as " + reason);
         }
     }
 
@@ -708,7 +759,7 @@ class PostgresSinkTest {
 
     private static List<String> inView(String schema, String tenant) {
         return postgres.sql(
-                "SELECT window_s || ' ' || sum(sum) FROM %s.adjusted_totals WHERE tenant = '%s' GROUP BY window_s ORDER BY 1"
+                "SELECT window_s || ' ' || sum(sum) FROM %s.known_totals WHERE tenant = '%s' GROUP BY window_s ORDER BY 1"
                         .formatted(schema, tenant));
     }
 
