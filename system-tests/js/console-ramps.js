@@ -117,7 +117,7 @@ test("a phone breaks no amount or time, and cuts no window's version", async (t)
 test("a new ramp shows no result of an earlier one, nor of empty windows", async () => {
   await command({ command: "deploy", version: "v3" });
   await startRamp("v3", { steps: [1, 100] });
-  while ((await call("/v1/comparisons?version=v3")).comparisons.length < 2) await sleep(200);
+  await page.waitForResponse(async (reply) => reply.url().includes("/v1/comparisons") && (await reply.text()).includes('"version":"v3"'));
   await sleep(1500);
   await sees("#differences", "v3 has not been compared");
   await whileSending(() => sees("#differences", "v3 against v1"));
