@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A node that gives every call the next of some replies. */
@@ -20,10 +21,17 @@ final class CannedNode {
 
     /** Runs a command against it, and returns the exit code. */
     static int run(Supplier<?> replies, Path dir, StringWriter said, List<String> command) throws IOException {
+        return runByPath(path -> replies.get(), dir, said, command);
+    }
+
+    static int runByPath(Function<String, ?> replies, Path dir, StringWriter said, List<String> command)
+            throws IOException {
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", exchange -> {
             exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write(Json.encode(replies.get()).copy());
+            exchange.getResponseBody()
+                    .write(Json.encode(replies.apply(exchange.getRequestURI().getPath()))
+                            .copy());
             exchange.close();
         });
         Files.writeString(

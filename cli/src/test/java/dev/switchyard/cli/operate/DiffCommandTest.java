@@ -6,6 +6,7 @@ import dev.switchyard.core.control.TrailEntry;
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
+import java.io.StringWriter;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -58,15 +59,17 @@ class DiffCommandTest {
 
     private String diff(String whyTheRampEnded) throws IOException {
         Map<String, ?> ramp = whyTheRampEnded == null ? Map.of() : Map.of("reason", whyTheRampEnded);
-        StubNode.Result result = StubNode.run(
-                dir,
+        StringWriter said = new StringWriter();
+        int exitCode = CannedNode.runByPath(
                 path -> switch (path) {
                     case "/v1/trail" -> Map.of("entries", trail);
                     case "/v1/comparisons" -> Map.of("comparisons", comparisons);
                     default -> Map.of("nodes", List.of(), "ramp", ramp);
                 },
+                dir,
+                said,
                 List.of("diff"));
-        assertThat(result.exitCode()).as(result.said()).isZero();
-        return result.said();
+        assertThat(exitCode).as(said::toString).isZero();
+        return said.toString();
     }
 }
