@@ -85,6 +85,7 @@ written before any code.
 | | [960 machines](thousand-machines.md) | Why does HTTP miss its limit on 960 one-core machines? |
 | | [Ledger shards](ledger-shards.md) | How are rows divided while a window keeps one version? |
 | | [Adjustments](adjustments.md) | How is a sealed window corrected exactly once? |
+| | [Revisions](revisions.md) | How could one model replace every special case of correcting? |
 | Around it | [Local cluster](local-cluster.md) | How does `up` found once, and know its processes? |
 | | [Kafka redelivery](kafka-redelivery.md) | Did a dead letter's event count after all? |
 | | [Sending damaged files](sending-damaged-files.md) | Should `send` salvage events? |
@@ -95,6 +96,7 @@ written before any code.
 | Evidence | [Bugs](bugs) | For each bug since release 0.3: who found it, why it happened, and which test shows the fix? |
 | | [Verifier](verifier.md) | How is every final read checked at full rate? |
 | | [Simulator](simulator.md) | Which mistakes does it catch, and what did it find? |
+| | [Invoices in the simulator](simulated-invoices.md) | How are restating, restoring and every invoice checked? |
 | | [Bugs found by faults](bugs-found-by-faults.md) | What broke on real processes? |
 | | [A check of the promises](check-of-promises.md) | Do they hold while separate machines fail, and what do faults cost? |
 | | [What `chaos` could not see](blind-spots-of-chaos.md) | Which gaps let bugs by, and how were they closed? |
