@@ -9,6 +9,6 @@
 
 **Fix.** A line without a value decides nothing. `[` begins a document only before `{`, `]` or the line's end. A first line with a flaw of its own is only a broken line if the next begins with a brace and no indent.
 
-**Left.** A pipe that has given a whole event stays with lines. A first line that is cut just after `[{` still passes for a damaged array.
+**Left.** A pipe that has given a whole event stays with lines, and says so at the first that is not one event. A first line that is cut just after `[{` still passes for a damaged array.
 
 **Tests.** `EventFileTest`.

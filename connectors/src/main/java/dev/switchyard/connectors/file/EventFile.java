@@ -48,6 +48,7 @@ final class EventFile implements Closeable {
     private long nextLine = 1;
     private boolean ended;
     private boolean failed;
+    private boolean explained;
 
     /** @param file what the source reads, if that can be read twice */
     EventFile(InputStream source, @Nullable Path file, Consumer<String> notes) throws IOException {
@@ -136,6 +137,7 @@ final class EventFile implements Closeable {
         } else if (document != null && document.firstLine == line.number()) {
             unfinished = found.get(0);
         } else {
+            explainLinesOnly(line);
             pieces.addAll(found);
         }
         return true;
@@ -151,6 +153,14 @@ final class EventFile implements Closeable {
     /** A pipe of lines may never end, so a broken line must not make the others wait for that. */
     private boolean mayBeginDocument(Line line) {
         return layout == Layout.UNKNOWN || !isPipe || (line.isTooLong() && line.first() == '[');
+    }
+
+    private void explainLinesOnly(Line broken) {
+        if (document == null && !explained) {
+            explained = true;
+            notes.accept("Line " + broken.number() + " is not one event. Once a pipe has given an event on one line,"
+                    + " each must have its own line: use `jq -c`, or send a file.");
+        }
     }
 
     private void tryDocument(Line first) throws IOException {

@@ -116,6 +116,17 @@ class EventFileTest {
     }
 
     @Test
+    void aPipeThatGoesOnInAnotherLayoutIsToldOnceWhyThatIsRefused() throws IOException {
+        List<String> notes = new ArrayList<>();
+        InputStream pipe = new ByteArrayInputStream((EVENT + "\n{\n}\n{\n}\n").getBytes(UTF_8));
+        try (EventFile events = new EventFile(pipe, null, notes::add)) {
+            read(events);
+        }
+
+        assertThat(notes).singleElement().asString().contains("Line 2", "jq -c");
+    }
+
+    @Test
     void aFileMayGoOnInAnotherLayout() throws IOException {
         try (EventFile file = open(trickle((EVENT + "\n{\n}\n[{},\n{}]").getBytes(UTF_8)), NEVER_OPENED)) {
             assertThat(read(file)).containsExactly("1 " + EVENT, "2 {\n}", "4 {}", "5 {}");
