@@ -17,4 +17,4 @@ after a line's closing brackets is now such a place too, unless it is indented d
 
 **Cost.** After a line that is cut where a value is due, a live pipe's next event waits for the one after it.
 
-**Test.** `EventFileTest.aCutLineCostsNoOtherItsEventWhateverStandsBetweenThem` and `aBrokenLineCostsNoLaterEventThatBeginsWhereTheLastEnds`.
+**Test.** `EventFileTest.aLineCutAtAnyPointCostsNoOtherLineItsEvent`. Other JSON with a flaw is [now refused whole](../sending-damaged-files.md).

@@ -16,6 +16,6 @@ failed run into an invoice unseen.
 **Cost.** One more entry for each piece. The marks are slices of two new kinds, so old logs replay as before. `usage` still shows
 a restatement part by part, and a backup does not hold the list.
 
-**Test.** `RestateTest.aSpanThatIsHalfRestatedIsNotExportedUntilThatIsFinishedOrAbandoned` and
+**Test.** `RestateTest.aSpanThatIsHalfRestatedIsNotExportedUntilThatIsFinishedAndIsIncompleteIfAbandoned` and
 `AdjustmentBookTest.aSpanIsUnfinishedFromItsFirstPieceUntilARunThatCoversItEnds`. A first test raced exports
 against a restatement, and never hit the gap.

@@ -10,4 +10,4 @@ Found by the tester who followed up the leads on connectors and clients, a model
 
 **Cost.** None.
 
-**Test.** `KafkaRecoveryTest.topicsThatAreDeletedUnderTheSourceCostNoRecord`.
+**Test.** `KafkaRecoveryTest.aTopicThatIsMadeAgainStopsTheSourceUntilThatIsAcceptedAndIsThenReadFromItsStart`.

@@ -17,4 +17,4 @@ Now every event is searched for on disk as far as the cores allow, and leaders l
 
 **Left.** At high rates the search could not reach all that was on disk. [Release 0.5 replaced all of this](R1-resend-with-a-new-time.md), with the tests below.
 
-**Tests.** `IdentityRoomTest.aDiskThatIsLowForAWhileCostsNoIdentityAndOneThatStaysLowCostsOnlyWhatHelps`, `LongMemoryTest.whatHasLeftMemoryIsFoundWithANewTimeAlsoAfterARestart` and `RecallTest`.
+**Tests.** `LongMemoryTest.whatHasLeftMemoryIsFoundAlsoAfterARestartAndFromASnapshot`. The others went with their rules, since [no identity is given up for room](R1-resend-with-a-new-time.md) any more.

@@ -14,4 +14,4 @@ The 4 refusals there came because one generation was a quarter of the limit. The
 
 **Cost.** About 3 µs an event for each volume on disk. With 16, a node still refuses until some expire: no machine holds any rate for ever.
 
-**Test.** `LongMemoryTest.withNoMemoryForThemIdentitiesThatLatenessNeedsAreFoundOnDiskHoweverSlowAlsoAfterARestart`, `IdentityModelTest`, and on real nodes `IdentitiesOnDiskTest`.
+**Test.** `LongMemoryTest.onlySoManyVolumesLeaveMemoryAndAStartCountsTheOthersBeforeItHasLoadedThem`, `IdentityModelTest`, and on real nodes `IdentitiesOnDiskTest`.

@@ -8,4 +8,4 @@
 
 **Fix.** Only a run that computes needs it.
 
-**Test.** `RestateTest.aSpanThatIsHalfRestatedIsNotExportedUntilThatIsFinishedOrAbandoned`.
+**Test.** `RestateTest.aSpanThatIsHalfRestatedIsNotExportedUntilThatIsFinishedAndIsIncompleteIfAbandoned`.

@@ -8,4 +8,4 @@
 
 **Fix.** `Coverage` works out `expired` spans separately for each stretch between incomplete windows. That holds too if the sink first sees the restored cluster after the expiry.
 
-**Test.** `PostgresSinkTest.theOldClustersCopyOfAnIncompleteWindowOutlastsExpiry`.
+**Test.** `PostgresSinkTest.theOldClustersUnsealedCopyOfAnIncompleteWindowIsMarkedAndOutlastsExpiry`.

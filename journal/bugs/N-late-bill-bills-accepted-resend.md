@@ -12,4 +12,4 @@
 
 **Other ways.** Sweeping for all backfills would make the recovery from an outage a hundred times slower on a busy cluster. Leaving every event listed that is older than `remembered_since` would bill nothing there.
 
-**Test.** `AnyTimeTest`, and `AdmissionTest.onlyEventsThatWereRefusedBeforeAreSoughtAtAnyTime`.
+**Test.** `LongMemoryTest.withNoMemoryToSpareItIsFoundOnDiskWhateverItsTimeEvenAfterEveryDiskWasReplaced`, since [every path now searches all identities](R1-resend-with-a-new-time.md).

@@ -10,4 +10,4 @@
 
 **Not chosen.** Leaving out all of the backup's adjustments. A window that is read whole would lose a right peak.
 
-**Test.** `RecountTest.aMendLeavesOutJustThePeaksThatTheOldClusterRestatedInSmallerWindows`.
+**Test.** `RecountTest.aMendReplacesJustThePeaksThatTheOldClusterRestatedInSmallerWindows`.

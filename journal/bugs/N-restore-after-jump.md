@@ -12,4 +12,4 @@ And the old cluster took a backfill for a time that had not really come. Restati
 
 **Cost.** If senders' clocks jumped too, a restore can be refused while real time passes through the windows that they filled.
 
-**Tests.** `BackupCommandsTest.afterAJumpAClusterThatWasFoundedBefore...` and `RecountTest`.
+**Tests.** `RecountTest`, and `RestoreTest.aStandbyCallsNoWindowFromBeforeItsRestoreComplete`, since [those windows are now incomplete](W8-standby-calls-lost-windows-empty.md).

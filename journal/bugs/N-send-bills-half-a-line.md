@@ -16,4 +16,4 @@ A tester of that fix, a model, found three more wrapped layouts that billed the 
 
 **Fix.** Yet another layout billed the half, so [the rule no longer looks at layout](N-send-bills-half-in-any-layout.md).
 
-**Test.** `EventFileTest.whatStandsBeforeAStrayBraceIsNoEvent`, `onlyAPipeGivesUpAnArraysEventBeforeItsNextLine` and `anotherLineOrElementNeverSpoilsAnEvent`.
+**Test.** `EventFileTest.noPartOfALineIsGivenOutUnlessAllOfItIsJson`, since [nothing is salvaged any more](../sending-damaged-files.md).

@@ -16,4 +16,4 @@
 
 **Cost.** The last event on a quiet pipe waits 200 ms. A whole event is refused, by its line, if the next line is a lone `}`, or if the cut line before it could be its own first half.
 
-**Test.** `DamagedEventsTest` puts in or takes out one character at each place of seeded layouts. `EventFileTest.whatStandsBeforeAStrayBraceIsNoEvent` has the tester's case, and `anEventThatLooksUnfinishedStillLeavesAQuietPipe` the pipe's.
+**Test.** `DamagedEventsTest` puts in or takes out one character at each place of seeded layouts. `EventFileTest.aFlawInJsonOfManyLinesKeepsAllOfItBackAndIsNamed` has the tester's case, and `aPipeGivesOutALineWhenItHasEndedAndNeverBefore` the pipe's.
