@@ -113,7 +113,7 @@ public final class Cluster {
         return Objects.requireNonNull(groups.get(group));
     }
 
-    Node nodeOn(Machine machine) {
+    public Node nodeOn(Machine machine) {
         return Objects.requireNonNull(byMachine.get(machine));
     }
 

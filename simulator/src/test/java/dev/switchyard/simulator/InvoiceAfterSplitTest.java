@@ -1,0 +1,78 @@
+package dev.switchyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Verdict;
+import dev.switchyard.simulator.check.Usage;
+import dev.switchyard.simulator.node.ApiCall;
+import dev.switchyard.simulator.node.Cluster;
+import dev.switchyard.simulator.node.Node;
+import dev.switchyard.simulator.world.Replica;
+import dev.switchyard.simulator.world.World;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class InvoiceAfterSplitTest {
+    private static final long LONG_AGO_S = Simulation.START_MS / 1000 - 60;
+
+    private final World world = new World(new SplittableRandom(1), Simulation.START_MS, line -> {});
+    private final Settings settings = new Settings(List.of(2L), 2, 1, 1, 1, 1, 1, 1, 1).withPartitions(4);
+    private final Simulation simulation = new Simulation(world, settings, new Retention(600, Map.of()), 3);
+    private final Cluster cluster = simulation.cluster;
+
+    @Test
+    void sealedUsageWaitsForABackfillInALogThatTheLedgerHasNotHeardOf() {
+        world.runFor(10_000);
+        Node late = cluster.nodeOn(cluster.ledgerLog(GroupId.LEDGER).leader().machine);
+        late.feedDelayMs = 600_000;
+        leadElsewhere(0, late);
+        cluster.split();
+        world.runFor(10_000);
+        leadElsewhere(1, late);
+        cluster.nodes.forEach(node -> node.deadWorkers.add("v1"));
+
+        String tenant = backfillIntoTheNewLog();
+
+        assertThat(simulation.referee.ledger().reads().logs()).isOne();
+        List<ApiCall.Reply> replies = new ArrayList<>();
+        simulation.client.call(
+                ApiCall.to("/v1/usage").with("tenant", tenant).between(LONG_AGO_S, LONG_AGO_S + 2), replies::add);
+        world.runFor(5_000);
+        assertThat(replies).singleElement().asString().startsWith("503").contains("are not adjustments yet");
+    }
+
+    private void leadElsewhere(int log, Node late) {
+        Replica<?> replica = cluster.partitions.get(log).get(0);
+        while (replica.log.leader().machine.equals(late.machine)) {
+            replica.log.elect();
+        }
+        world.runFor(1_000);
+    }
+
+    private String backfillIntoTheNewLog() {
+        for (int number = 0; ; number++) {
+            Usage event = new Usage(
+                    new Usage.Identity("tenant-" + number, "calls", "edge", "e"),
+                    EventFormat.nanos(LONG_AGO_S, 0),
+                    BigDecimal.ONE);
+            EventReader reader = new EventReader(Usage.encode(List.of(event)));
+            reader.next();
+            if (settings.partitioner().withLogs(2).log(reader) == 1) {
+                List<Verdict> verdicts = new ArrayList<>();
+                simulation.client.send(List.of(event), true, (same, verdict) -> verdicts.add(verdict));
+                world.runFor(5_000);
+                assertThat(verdicts).containsExactly(Verdict.ADJUSTED);
+                return event.identity().tenant();
+            }
+        }
+    }
+}
