@@ -144,7 +144,7 @@ MISTAKES = {
         ("LogReader", "batch.barrier() != barrier ||", ""),
     ],
     "an epoch takes effect in the open window": [
-        ("Timeline", "settings.nextBoundaryS(timeS())", "settings.nextBoundaryS(timeS() - 1)"),
+        ("Timeline", "settings.nextBoundaryS(timeS()), owners,", "settings.nextBoundaryS(timeS() - 1), owners,"),
     ],
     "amendments past `as_of` are shown": [
         ("WindowBook", REVEAL, "each.reveal(Long.MAX_VALUE)"),

@@ -13,6 +13,9 @@ import java.util.concurrent.CompletableFuture;
 public interface LedLogs {
     boolean leads(int log);
 
+    /** Completes once a majority has shown that this machine still led the log after the call. */
+    CompletableFuture<Void> confirmLeading(int log);
+
     /** Fails unless the log holds every event from this time on. */
     CompletableFuture<Void> requireLogFrom(int log, long timeS);
 

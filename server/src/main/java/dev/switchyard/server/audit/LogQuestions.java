@@ -20,8 +20,20 @@ public final class LogQuestions {
     public static void serve(RpcRegistry peerPort, LedLogs logs) {
         peerPort.register(Replays.RECOMPUTE, body -> recompute(decode(body, Replay.class), logs));
         peerPort.register(Replays.PREPARE, body -> prepare(decode(body, Replays.Preparation.class), logs));
-        peerPort.register(BackfillBacklog.METHOD, body -> recorded(new Decoder(body), logs));
-        peerPort.register(LogDues.METHOD, body -> due(new Decoder(body), logs));
+        peerPort.register(BackfillBacklog.METHOD, body -> confirmed(body, logs).thenCompose(in -> recorded(in, logs)));
+        peerPort.register(LogDues.METHOD, body -> confirmed(body, logs).thenCompose(in -> due(in, logs)));
+    }
+
+    /** A deposed leader lacks the backfills that the next one has confirmed. The request begins with the log's number. */
+    private static CompletableFuture<Decoder> confirmed(Bytes request, LedLogs logs) {
+        int log = new Decoder(request).getInt();
+        requireLeading(logs, log);
+        return logs.confirmLeading(log).handle((confirmed, doubt) -> {
+            if (doubt != null) {
+                throw new RpcException(RpcException.Kind.NOT_LEADER, "this node may no longer lead the log");
+            }
+            return new Decoder(request);
+        });
     }
 
     private static <T> T decode(Bytes body, Class<T> type) {

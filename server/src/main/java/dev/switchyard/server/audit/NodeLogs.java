@@ -3,6 +3,7 @@ package dev.switchyard.server.audit;
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.server.partition.LeaderCheck;
 import dev.switchyard.server.partition.Partitions;
 import dev.switchyard.server.partition.Replay;
 import java.time.Duration;
@@ -53,5 +54,10 @@ record NodeLogs(Partitions partitions) implements LedLogs {
                 new CompletableFuture<Bytes>().orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS);
         partitions.recompute(replay, rows);
         return rows;
+    }
+
+    @Override
+    public CompletableFuture<Void> confirmLeading(int log) {
+        return new LeaderCheck(partitions).confirm(log);
     }
 }

@@ -406,6 +406,10 @@ final class PartitionMachine implements ReplicatedMachine {
         return replica.append(entry.encode());
     }
 
+    CompletableFuture<Void> confirmLeading() {
+        return replica.confirmLeading();
+    }
+
     /** Fails unless the log holds every event from this time on. */
     CompletableFuture<Void> requireLogFrom(long timeS) {
         return CompletableFuture.runAsync(

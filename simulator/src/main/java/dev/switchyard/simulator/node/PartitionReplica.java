@@ -238,6 +238,13 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         return isLeading() && appliedIndex() >= electedAtIndex;
     }
 
+    CompletableFuture<Void> confirmLeading() {
+        CompletableFuture<Void> leads = new CompletableFuture<>();
+        confirmLeading(
+                () -> leads.complete(null), () -> leads.completeExceptionally(new IllegalStateException("in doubt")));
+        return leads;
+    }
+
     PartitionState state() {
         return state;
     }

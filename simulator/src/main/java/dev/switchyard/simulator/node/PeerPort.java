@@ -108,4 +108,9 @@ final class PeerPort implements LedLogs {
         node.machine.after(0, () -> log(replay.partition()).replay(replay, rows));
         return rows;
     }
+
+    @Override
+    public CompletableFuture<Void> confirmLeading(int log) {
+        return log(log).confirmLeading();
+    }
 }

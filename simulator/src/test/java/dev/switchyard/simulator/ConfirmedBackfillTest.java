@@ -13,6 +13,7 @@ import dev.switchyard.simulator.node.ApiCall;
 import dev.switchyard.simulator.node.Cluster;
 import dev.switchyard.simulator.node.Node;
 import dev.switchyard.simulator.world.Replica;
+import dev.switchyard.simulator.world.Weather;
 import dev.switchyard.simulator.world.World;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -21,10 +22,10 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-class InvoiceAfterSplitTest {
+class ConfirmedBackfillTest {
     private static final long LONG_AGO_S = Simulation.START_MS / 1000 - 60;
 
-    private final World world = new World(new SplittableRandom(1), Simulation.START_MS, line -> {});
+    private final World world = rememberingWorld();
     private final Settings settings = new Settings(List.of(2L), 2, 1, 1, 1, 1, 1, 1, 1).withPartitions(4);
     private final Simulation simulation = new Simulation(world, settings, new Retention(600, Map.of()), 3);
     private final Cluster cluster = simulation.cluster;
@@ -44,10 +45,46 @@ class InvoiceAfterSplitTest {
 
         assertThat(simulation.referee.ledger().reads().logs()).isOne();
         List<ApiCall.Reply> replies = new ArrayList<>();
-        simulation.client.call(
-                ApiCall.to("/v1/usage").with("tenant", tenant).between(LONG_AGO_S, LONG_AGO_S + 2), replies::add);
+        simulation.client.call(usageOf(tenant), replies::add);
         world.runFor(5_000);
         assertThat(replies).singleElement().asString().startsWith("503").contains("are not adjustments yet");
+    }
+
+    @Test
+    void sealedUsageTakesNoWordOfALeaderThatHasBeenDeposed() {
+        world.runFor(10_000);
+        cluster.nodes.forEach(node -> node.deadWorkers.add("v1"));
+        // In this weather a deposed leader goes on for seconds.
+        world.weather = new Weather(0, 0, 0, 0, 0, 4);
+        List<ApiCall.Reply> replies = new ArrayList<>();
+        for (int round = 0; round < 20; round++) {
+            Node deposed = cluster.nodeOn(cluster.partitions.get(0).get(0).log.leader().machine);
+            deposed.machine.applyDelayMs = 4_000;
+            leadElsewhere(0, deposed);
+            world.after(4_000, () -> deposed.machine.applyDelayMs = 0);
+            String tenant = "tenant-" + round;
+            simulation.client.send(
+                    List.of(backfillOf(tenant)),
+                    true,
+                    (same, verdict) -> simulation.client.call(usageOf(tenant), replies::add));
+            world.runFor(12_000);
+        }
+        assertThat(replies).hasSize(20).noneMatch(ApiCall.Reply::isOk);
+    }
+
+    private static World rememberingWorld() {
+        World world = new World(new SplittableRandom(1), Simulation.START_MS, line -> {});
+        world.dwellsOnCorrections = true;
+        return world;
+    }
+
+    private static ApiCall usageOf(String tenant) {
+        return ApiCall.to("/v1/usage").with("tenant", tenant).between(LONG_AGO_S, LONG_AGO_S + 2);
+    }
+
+    private static Usage backfillOf(String tenant) {
+        return new Usage(
+                new Usage.Identity(tenant, "calls", "edge", "e"), EventFormat.nanos(LONG_AGO_S, 0), BigDecimal.ONE);
     }
 
     private void leadElsewhere(int log, Node late) {
@@ -60,10 +97,7 @@ class InvoiceAfterSplitTest {
 
     private String backfillIntoTheNewLog() {
         for (int number = 0; ; number++) {
-            Usage event = new Usage(
-                    new Usage.Identity("tenant-" + number, "calls", "edge", "e"),
-                    EventFormat.nanos(LONG_AGO_S, 0),
-                    BigDecimal.ONE);
+            Usage event = backfillOf("tenant-" + number);
             EventReader reader = new EventReader(Usage.encode(List.of(event)));
             reader.next();
             if (settings.partitioner().withLogs(2).log(reader) == 1) {
