@@ -29,7 +29,7 @@ rows from a backup. Both heads and orders are kept as runs of windows and bucket
 
 - **All heads of an order swap at once.** Swapping each by itself keeps half-restated spans, and with them unfinished spans, lost corrections and the second look that `export` takes. The price is disk for one order's staged rows.
 - **A backfill is announced to the ledger before its sender is answered,** as `(log, serial, buckets, span)`. That goes for `duplicate` too. Today every sealed read asks the logs' leaders. The simulator found that this missed
-  [a log that had just split off](bugs/S-invoice-misses-new-log.md), and that a log which is down during a backup makes all its tenants' history doubtful. The price: with no ledger, a backfill gets `unknown`.
+  [a log that had just split off](bugs/S-invoice-misses-new-log.md), that it trusted [a deposed leader](bugs/S-deposed-leader-vouches.md), and that a log which is down during a backup makes all its tenants' history doubtful. The price: with no ledger, a backfill gets `unknown`.
 - **Orders are ordered by one log.** Recomputes reach the ledger in epochs, and restatements go there directly. That replaces runs, dates and marks.
 - **Inputs are part of the swap.** Today a restatement takes further passes, and the ledger decides for each block whether a backfill has overtaken it.
 - **A recompute has no second half.** It replaces a cell's backfills with its rows, so there are no stale backfills and no mender.

@@ -11,4 +11,4 @@ which had not heard of the split, and so never asked the new log. On real nodes 
 
 **Cost.** One more turn of the log's loop for each sealed read. Such reads get 503 until the ledger has the split.
 
-**Test.** The mistake "an invoice does not ask a log that has just split off" in `simulator/mistakes.py`. It was not reproduced on real processes.
+**Test.** `ConfirmedBackfillTest.sealedUsageWaitsForABackfillInALogThatTheLedgerHasNotHeardOf`. It was not reproduced on real processes.
