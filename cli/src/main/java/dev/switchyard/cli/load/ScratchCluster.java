@@ -82,11 +82,12 @@ final class ScratchCluster implements AutoCloseable {
         return from;
     }
 
+    /** A ramp may name a tenant that has yet to send. */
     JsonNode run(Command command) {
         for (int attempt = 1; ; attempt++) {
             try {
                 return api().withTimeout(COMMAND_TIMEOUT)
-                        .command(command, Outcome.class)
+                        .command(command, true, Outcome.class)
                         .reply();
             } catch (ApiException e) {
                 if (!e.isTransient() || attempt == COMMAND_ATTEMPTS) {

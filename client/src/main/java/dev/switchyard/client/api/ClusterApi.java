@@ -86,9 +86,14 @@ public final class ClusterApi {
 
     /** Runs a command that gives way to any about the same thing that is done after this call has begun. */
     public <T> T command(Object command, Class<T> type) {
+        return command(command, false, type);
+    }
+
+    /** @param allowUnseen whether a ramp may name tenants that have no usage */
+    public <T> T command(Object command, boolean allowUnseen, Class<T> type) {
         long revision =
                 get("/v1/status?partial=true", JsonNode.class).path("revision").asLong();
-        return post("/v1/commands?revision=" + revision, command, type);
+        return post("/v1/commands?revision=" + revision + (allowUnseen ? "&allow_unseen=true" : ""), command, type);
     }
 
     /** Like {@link #post}, with any method and body. */

@@ -1,6 +1,7 @@
 package dev.switchyard.system.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.switchyard.protocol.Settings;
@@ -49,7 +50,11 @@ class PostgresExpiryTest {
             CLUSTER.done("restate", "--from", time, "--to", time.plusSeconds(4), "--with", "v2");
             CLUSTER.done(sink);
 
-            assertThat(postgres.sql("SELECT window_s || ' ' || sum FROM switchyard.adjusted_totals ORDER BY 1"))
+            assertThatThrownBy(() -> postgres.sql("SELECT sum FROM switchyard.adjusted_totals WHERE window_s = 2"))
+                    .hasMessageContainingAll("cannot be trusted", "as unrestated");
+            assertThat(postgres.sql("SELECT sum FROM switchyard.adjusted_totals WHERE window_s = 4"))
+                    .containsExactly("10");
+            assertThat(postgres.sql("SELECT window_s || ' ' || sum FROM switchyard.known_totals ORDER BY 1"))
                     .containsExactly("2 1", "4 10");
             assertThat(postgres.sql(missed)).containsExactly("2 unrestated");
         }
