@@ -8,6 +8,6 @@
 
 **After a loss** it stays. Any sealed window can be corrected at any time, and the only record of that went with the cluster. A true flag would be on every restored window, so every restored invoice would need `--allow-incomplete`,
 and the flag would no longer pick out the windows that are known to lack something. `restore` now says from what time corrections are missing, and the manual says to back up after each.
-A PostgreSQL sink that had copied them keeps them in `superseded_adjustments`, with a warning. Only a copy that is written as corrections are made could close this.
+A PostgreSQL sink that had copied them keeps them in `superseded_adjustments`. It knows that those windows are short, so [its view refuses them](N-view-invoices-missed-windows.md) until the operator deletes those rows. Only a copy that is written as corrections are made could close this.
 
 **Test.** `FenceTest.aClosedClusterEndsAnOperatorsRestatementAndBeginsNoneUntilItIsOpenAgain`.

@@ -33,6 +33,13 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
                     SELECT greatest(max(until), earliest, '-infinity') FROM missed
                     WHERE window_s = sizes.window_s AND reason = 'expired'))))""", "expired");
 
+    /** The restored cluster's totals are known to lack these, until the operator has seen to them and deleted them. */
+    private static final String MISS_SUPERSEDED = """
+            INSERT INTO missed SELECT window_s, window_start, window_start + window_s * interval '1 s', 'superseded'
+            FROM (SELECT window_s, window_start FROM superseded_totals
+                UNION SELECT window_s, window_start FROM superseded_adjustments) AS aside
+            ON CONFLICT DO NOTHING""";
+
     /** Its rows get no more amendments or adjustments, so they leave the view. */
     void hideDroppedSizes() {
         schema.requireOwned();
@@ -53,7 +60,8 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
      */
     void noteIncomplete(History history) {
         schema.requireOwned();
-        sql.update("DELETE FROM missed WHERE reason IN ('incomplete', 'unsealed')");
+        sql.update("DELETE FROM missed WHERE reason IN ('incomplete', 'unsealed', 'superseded')");
+        sql.update(MISS_SUPERSEDED);
         Inheritance inheritance = new Inheritance(history, settings);
         for (long sizeS : settings.windowsS()) {
             if (schema.selection().has(sizeS)) {

@@ -133,8 +133,9 @@ final class Takeover {
         List<String> counts = List.of(count("superseded_windows"), count("superseded_adjustments"));
         if (!counts.equals(List.of("0", "0"))) {
             LOG.warn(
-                    "The restored cluster lacks {} windows and {} adjustments that the schema had. They have left"
-                            + " adjusted_totals, and are in the tables superseded_*. Make those corrections again if you need them",
+                    "The restored cluster lacks {} windows and {} adjustments that the schema had. They are in the"
+                            + " tables superseded_*, and adjusted_totals refuses their windows. Once you have billed them or"
+                            + " given them up, delete them there and start the sink again",
                     counts.get(0),
                     counts.get(1));
         }

@@ -1,4 +1,4 @@
--- Spans that are missed as 'unsealed' or 'uncorrected' stay in this view: nobody has better totals for them.
+-- Spans that are missed as 'unsealed', 'uncorrected' or 'superseded' stay in this view: nobody has better totals for them.
 -- A restated value replaces all before it, and a backfilled one merges. Merging a latest or distinct value needs state
 -- that totals does not hold, so the sink stores the cluster's result with the backfill, once the window is sealed.
 CREATE VIEW known_totals AS

@@ -495,6 +495,15 @@ class PostgresSinkTest {
             sink(fresh, "lost").exits(0);
             sink(fresh, "afresh").exits(0);
 
+            Instant start = Instant.ofEpochSecond(Events.window(time).startS());
+            assertNoInvoice("lost", start, start.plusSeconds(2), "superseded");
+            assertThat(postgres.sql("SELECT sum FROM lost.superseded_adjustments"))
+                    .containsExactly("100", "100");
+            postgres.sql("DELETE FROM lost.superseded_adjustments");
+            sink(fresh, "lost").exits(0);
+            assertThat(postgres.sql(invoice("lost", start, start.plusSeconds(2))))
+                    .contains("11");
+
             // As if this cluster's charter had first been founded from an older backup, which lacked an adjustment.
             postgres.sql("""
                     WITH moved AS (DELETE FROM afresh.adjustments WHERE tenant = 'lost' RETURNING *)
@@ -504,7 +513,6 @@ class PostgresSinkTest {
         }
 
         assertThat(inView("lost")).containsExactly("2 11", "4 11");
-        assertThat(postgres.sql("SELECT sum FROM lost.superseded_adjustments")).containsExactly("100", "100");
         assertThat(postgres.sql("SELECT sum FROM lost.superseded_totals")).containsExactly("1000");
         assertThat(inView("afresh", "lost")).containsExactly("4 11");
         assertThat(postgres.sql("SELECT sum FROM afresh.superseded_adjustments"))

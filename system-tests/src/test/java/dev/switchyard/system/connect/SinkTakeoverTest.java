@@ -1,6 +1,7 @@
 package dev.switchyard.system.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.system.TestCluster;
@@ -42,7 +43,9 @@ class SinkTakeoverTest {
                 sink(third, postgres);
             }
 
-            assertThat(postgres.sql("SELECT sum FROM s.adjusted_totals")).containsExactly("5");
+            assertThat(postgres.sql("SELECT sum FROM s.known_totals")).containsExactly("5");
+            assertThatThrownBy(() -> postgres.sql("SELECT sum FROM s.adjusted_totals"))
+                    .hasMessageContaining("as superseded");
             assertThat(postgres.sql("SELECT sum FROM s.superseded_totals")).containsExactly("70");
         }
     }
