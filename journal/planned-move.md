@@ -19,7 +19,7 @@ A resend of an event that counted is still a `duplicate`, so a sender can settle
 
 **Corrections.** A restatement after the last backup would vanish too. The ledger ends operators' runs at the closing epoch, and begins none until it is open.
 
-**The command.** `backup --close` first takes an ordinary backup, and checks the late list and unfinished restatements. Otherwise a mistyped file name would stop all senders, and show only an hour later.
+**The command.** `backup --close` first takes an ordinary backup, and checks for unfinished restatements. It reads the late list [once the cluster is closed](bugs/N-late-sender-bars-a-move.md). Without the first backup, a mistyped file name would stop all senders, and show only an hour later.
 `backup` without the option never closes anything.
 
 **What nearly went wrong.** A restore takes any epoch inside a large window as a sign that another build may have counted events there, and refuses backfills up to that window's end. The closing epoch always lies inside the

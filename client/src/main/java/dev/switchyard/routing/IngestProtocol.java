@@ -29,6 +29,9 @@ public final class IngestProtocol {
     /** On the peer port only: takes the name of a node whose refusals this one should fetch again. */
     public static final int FETCH_REFUSALS = 68;
 
+    /** On the peer port only: as {@link #BACKFILL}, for events of the late list, which a closed log takes too. */
+    public static final int BILL_LATE = 69;
+
     /** How long a node holds a {@link #WATCH} while nothing changes. */
     public static final Duration WATCH_HOLD = Duration.ofSeconds(10);
 

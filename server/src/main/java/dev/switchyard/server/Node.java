@@ -210,7 +210,8 @@ public final class Node implements AutoCloseable {
                 statuses,
                 new LateListRecord(bootFolder, host::isDiskProven),
                 metrics.counting(partitions),
-                metrics.counting(partitions::backfill)));
+                metrics.counting(partitions::backfill),
+                metrics.counting(partitions::billLate)));
         RpcServer clientPort = keep(new RpcServer(
                 clientNetwork.loops(), ingest::admits, Ingest.MAX_REQUEST_BYTES, tls == null ? null : tls.server()));
         refusals.complete(ingest.refusals());
@@ -248,7 +249,7 @@ public final class Node implements AutoCloseable {
         routes.add(BacklogRoute.of(ledger, caller, readers.prompt()));
         routes.addAll(keep(new RestateRoute(settings, control, control::seenLogTimeS, ledger, caller, readers.bulk()))
                 .routes());
-        routes.add(new LateBilling(ingest.refusals(), ingest.gateway()::backfill).route());
+        routes.add(new LateBilling(ingest.refusals(), ingest::billLate).route());
         routes.addAll(new IdentityRoutes(config.charter(), partitions, caller).serve(peerPort));
         routes.addAll(RefusalRoutes.of(ingest.refusals()));
         routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes(reads));

@@ -131,6 +131,38 @@ class PlannedMoveTest {
         }
     }
 
+    @Test
+    void aClosedClusterStillBillsItsLateListSoThatAMoveLosesNoneOfIt(@TempDir Path folder) throws IOException {
+        Settings settings = Settings.of(List.of(2L), 4, 1, 1, 3);
+        Window span = Window.containing(2, Instant.now().getEpochSecond() - 3600);
+        Path last = folder.resolve("last");
+        try (TestCluster old = TestCluster.of(3, settings).start()) {
+            Path late = folder.resolve("late.json");
+            Json.MAPPER.writeValue(late.toFile(), HttpUser.events("late", 50, start(span)));
+            old.run("send", late).exits(1);
+
+            assertThat(old.run("backup", last, "--close").exits(3).stderr()).contains("late bill");
+            assertThat(sendOne(old)).contains("closed for a planned move");
+            old.done("late", "bill");
+            old.done("backup", last, "--close");
+        }
+
+        try (TestCluster fresh = TestCluster.awaitingRestore(settings).start()) {
+            fresh.done("restore", last, "--nothing-lost");
+
+            assertThat(fresh.run(
+                                    "export",
+                                    "--from",
+                                    start(span),
+                                    "--to",
+                                    start(span).plusSeconds(2))
+                            .exits(0)
+                            .stdout()
+                            .lines())
+                    .hasSize(1 + 50);
+        }
+    }
+
     /** The reply's status and body, after any number of tries that were in doubt. */
     private static String sendOne(TestCluster cluster) {
         Endpoints to = cluster.endpoints();

@@ -25,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -82,14 +83,18 @@ public final class BackupCommand extends ClusterCommand {
             save(api, start, leavesLate);
             return report(start, leavesLate);
         }
-        requireClosable(start, leavesLate);
+        requireClosable(start);
         // Whatever is wrong with the file shows before senders are stopped, and little is left to fetch afterwards.
         save(api, start, leavesLate);
         connect().execute(new Close());
         out.note("The cluster is closed to events. Senders get 503, and keep theirs. `switchyard reopen` undoes that.");
         try {
-            start = awaitAllEvents(api);
-            leavesLate = mayListLateEvents(api);
+            awaitClosed(api, closed -> true);
+            // Late events may come until the closing. The operator should not hear of them only after the long wait.
+            checkLateList(api);
+            awaitClosed(api, closed -> closed.unsealed() == 0);
+            leavesLate = checkLateList(api);
+            start = awaitClosed(api, closed -> closed.unsealed() == 0);
             save(api, start, leavesLate);
         } catch (ApiException | Failure | IOException | UncheckedIOException e) {
             throw Failure.unknown(
@@ -123,12 +128,17 @@ public final class BackupCommand extends ClusterCommand {
                                 + " It may lack backfills that they had accepted, so all restored invoices of their tenants are incomplete.");
     }
 
-    /** A closed cluster can put neither right. */
-    private void requireClosable(Start start, boolean leavesLate) {
+    private boolean checkLateList(ClusterApi api) {
+        boolean leavesLate = mayListLateEvents(api);
         if (leavesLate && !dropLate) {
-            throw Failure.refused("the late list has unbilled events, or could not be read, and no backup holds it;"
-                    + " run `late bill` while the cluster is open, or add --drop-late to give them up");
+            throw Failure.unknown("the late list has unbilled events, or could not be read, and no backup holds it;"
+                    + " first run `late bill`, or add --drop-late to give them up");
         }
+        return leavesLate;
+    }
+
+    /** A closed cluster cannot finish it. */
+    private static void requireClosable(Start start) {
         if (!start.unfinished().spans().isEmpty()) {
             throw Failure.refused(
                     "restating has not finished for " + start.unfinished().describe()
@@ -137,11 +147,11 @@ public final class BackupCommand extends ClusterCommand {
     }
 
     /** The largest open window must seal, which can take its length and the lateness. */
-    private Start awaitAllEvents(ClusterApi api) throws InterruptedException {
+    private Start awaitClosed(ClusterApi api, Predicate<Start> enough) throws InterruptedException {
         boolean wasClosed = false;
         for (String said = ""; ; Thread.sleep(RECHECK.toMillis())) {
             Start start = api.get("/v1/backup", Start.class);
-            if (Boolean.TRUE.equals(start.closed()) && start.unsealed() == 0) {
+            if (Boolean.TRUE.equals(start.closed()) && enough.test(start)) {
                 return start;
             }
             boolean closed = start.history().newest().routing().closed();
@@ -181,7 +191,7 @@ public final class BackupCommand extends ClusterCommand {
     private int report(Start start, boolean leavesLate) throws IOException {
         if (leavesLate) {
             out.note("The late list has unbilled events, or could not be read, and no backup holds it."
-                    + " Before a planned move, run `late bill` while the cluster is open, and back up again.");
+                    + " For a planned move, run `late bill`, and back up again.");
         }
         silence(start).ifPresent(out::note);
         if (!start.waiting().isEmpty()) {

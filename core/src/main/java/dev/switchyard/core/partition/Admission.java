@@ -126,7 +126,7 @@ final class Admission {
         if (!findValid()) {
             return Verdicts.split(partitioner.logs());
         }
-        if (closed) {
+        if (closed && intake != Intake.LATE_LIST) {
             return judgeClosed(logTimeS);
         }
         long unopened = EventFormat.nanos(settings.nextBoundaryS(logTimeS), 0);

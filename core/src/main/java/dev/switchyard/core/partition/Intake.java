@@ -5,6 +5,8 @@ public enum Intake {
     LIVE,
     /** What is too late becomes an adjustment. */
     BACKFILL,
+    /** As {@link #BACKFILL}, and also into a closed log: their senders were refused, and no longer have them. */
+    LATE_LIST,
     /** The log has no room for new identities, so it answers only a run that has none. */
     RESENDS_ONLY
 }

@@ -54,10 +54,12 @@ public final class Ingest implements AutoCloseable {
     private final PartitionIngress fromClients;
     private final PartitionIngress localBackfill;
     private final PartitionIngress backfillFromClients;
+    private final PartitionIngress localLateBill;
     private final Relay relay;
     private final EventRouter toLeaders;
     private final EventRouter toRelays;
     private final EventRouter backfillToLeaders;
+    private final EventRouter lateBillToLeaders;
     private final Refusals refusals;
     private volatile boolean large;
 
@@ -65,6 +67,7 @@ public final class Ingest implements AutoCloseable {
      * @param routing the event loop that sends events on, best that of the sockets of {@code peers}
      * @param replicas the status of each replica on this node
      * @param backfill as {@code ingress}, but it backfills what is too late
+     * @param lateBill as {@code backfill}, for events of the late list
      */
     public Ingest(
             NodeConfig config,
@@ -75,7 +78,8 @@ public final class Ingest implements AutoCloseable {
             Supplier<List<ReplicaStatus>> replicas,
             LateListRecord lateList,
             PartitionIngress ingress,
-            PartitionIngress backfill) {
+            PartitionIngress backfill,
+            PartitionIngress lateBill) {
         this.link = link;
         settings = config.charter().settings();
         scout = new LeaderScout(config, link, replicas);
@@ -95,6 +99,9 @@ public final class Ingest implements AutoCloseable {
                 settings.partitioner(), leaders, carrier(self, local, new RpcCarrier(peers)), policy, routing);
         Carrier backfills = carrier(self, localBackfill, new RpcCarrier(peers, IngestProtocol.BACKFILL));
         backfillToLeaders = new EventRouter(settings.partitioner(), leaders, backfills, policy, routing);
+        localLateBill = refusals.aroundBackfill(lateBill);
+        Carrier lateBills = carrier(self, localLateBill, new RpcCarrier(peers, IngestProtocol.BILL_LATE));
+        lateBillToLeaders = new EventRouter(settings.partitioner(), leaders, lateBills, policy, routing);
         relay = new Relay(toLeaders, routing);
         toRelays = new EventRouter(
                 settings.partitioner(),
@@ -111,6 +118,7 @@ public final class Ingest implements AutoCloseable {
         peerPort.register(IngestProtocol.RELAY, request -> submissions.submit(relay, request));
         clientPort.register(IngestProtocol.BACKFILL, request -> submissions.submit(backfillFromClients, request));
         peerPort.register(IngestProtocol.BACKFILL, request -> submissions.submit(localBackfill, request));
+        peerPort.register(IngestProtocol.BILL_LATE, request -> submissions.submit(localLateBill, request));
         refusals.serve(peerPort, loop);
         loop.scheduleWithFixedDelay(this::look, 0, LOOK_MS, TimeUnit.MILLISECONDS);
     }
@@ -143,22 +151,29 @@ public final class Ingest implements AutoCloseable {
         };
     }
 
+    /** As {@link Gateway#backfill}, for events of the late list. */
+    public CompletableFuture<BatchResult> billLate(Bytes events, int count) {
+        return lateBillToLeaders.submit(events, count, Map.of());
+    }
+
     public Refusals refusals() {
         return refusals;
     }
 
     /** The bytes of events that the gateway holds while they await verdicts. */
     public long gatewayBytes() {
-        return toLeaders.heldBytes() + toRelays.heldBytes() + backfillToLeaders.heldBytes();
+        return routers().stream().mapToLong(EventRouter::heldBytes).sum();
     }
 
     @Override
     public void close() {
-        backfillToLeaders.close();
-        toRelays.close();
-        toLeaders.close();
+        routers().forEach(EventRouter::close);
         loop.shutdownNow();
         refusals.close();
+    }
+
+    private List<EventRouter> routers() {
+        return List.of(lateBillToLeaders, backfillToLeaders, toRelays, toLeaders);
     }
 
     private Carrier carrier(String self, PartitionIngress here, Carrier elsewhere) {
@@ -178,7 +193,7 @@ public final class Ingest implements AutoCloseable {
     private void look() {
         scout.look();
         int logs = logs();
-        List.of(toLeaders, toRelays, backfillToLeaders).forEach(router -> router.growTo(logs));
+        routers().forEach(router -> router.growTo(logs));
         large = link.members().size() > MOST_DIRECT_NODES;
     }
 }

@@ -191,11 +191,20 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
 
     /** As {@link #submit}, but it backfills what is too late. Its answer waits a little for the adjustments to show. */
     public CompletableFuture<Verdicts> backfill(int partition, Bytes events) {
+        return backfill(partition, events, Intake.BACKFILL);
+    }
+
+    /** As {@link #backfill}, for events of the late list. */
+    public CompletableFuture<Verdicts> billLate(int partition, Bytes events) {
+        return backfill(partition, events, Intake.LATE_LIST);
+    }
+
+    private CompletableFuture<Verdicts> backfill(int partition, Bytes events, Intake intake) {
         return inheritance
                 .learn()
                 .handle((learned, failure) -> failure == null)
                 .thenCompose(known -> known
-                        ? submit(partition, events, Intake.BACKFILL)
+                        ? submit(partition, events, intake)
                         : CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED)))
                 .thenCompose(verdicts -> IntStream.range(0, verdicts.codes().length)
                                 .anyMatch(event -> verdicts.get(event) == Verdict.ADJUSTED)

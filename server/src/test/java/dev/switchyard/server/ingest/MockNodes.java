@@ -137,6 +137,7 @@ final class MockNodes implements AutoCloseable {
                     node.runs.incrementAndGet();
                     return node.ingress.submit(p, events);
                 },
+                node::judge,
                 node::judge);
         node.ingest.serve(node.clientPort, node.peerPort);
     }
