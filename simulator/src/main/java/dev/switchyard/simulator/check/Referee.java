@@ -225,7 +225,9 @@ public final class Referee {
                 && settings.shardGroups().stream()
                         .anyMatch(shard ->
                                 !ledger(shard).reads().restoreProgress().done())) {
-            return; // Such a shard answers for no window yet.
+            // Such a shard answers for no window yet, but the others answer for their tenants.
+            unsealed.stream().filter(ledger.reads()::isSealed).forEach(this::noteRowsSoFar);
+            return;
         }
         LedgerReads reads = ledger.reads();
         // The feed leaves incomplete windows out.
@@ -242,6 +244,21 @@ public final class Referee {
                 check(change, view(change.window(), group -> ledger(group).reads()), null);
             }
             position = reads.position();
+        }
+    }
+
+    /** They are checked once every shard answers. */
+    private void noteRowsSoFar(Window window) {
+        WindowRows root = ledger.reads().window(window, null);
+        WindowHeader header = root.header();
+        if (header != null && root.hasRows()) {
+            List<WindowRows> parts = settings.shardGroups().stream()
+                    .flatMap(shard ->
+                            ledger(shard).reads().shardRowsLater(List.of(AsOf.of(header)), Selection.ALL).stream())
+                    .map(later -> later.get().whole())
+                    .toList();
+            books.sealed(
+                    root.withParts(parts).view(ledger.reads().owners(window).orElse(null)));
         }
     }
 
