@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SimulatorTest {
-    private static final int THREADS = Math.min(4, Runtime.getRuntime().availableProcessors());
+    private static final int THREADS = Math.min(10, Runtime.getRuntime().availableProcessors());
 
     @Test
     void everyPromiseHoldsInTwoHundredSeeds() {
