@@ -20,3 +20,6 @@ The log holds each event's amount, so old entries keep theirs.
 and `datacontentencoding` of CloudEvents 0.3. All are refused by name. `utf-8` as a coding is let through, since it changes no byte.
 
 **Tests.** `DeclaredTypesTest`, `SenderHabitsTest.aCodingThatIsNotUndoneIsRefused`, `KafkaBindingTest`.
+
+**One more way.** Spring's Kafka producers name the header `contentType`, and some quote it, so their Protobuf looked like bytes of no type and was still billed. `KafkaBinding` now takes that
+header where the standard one is missing (`KafkaBindingTest.springsNameFor...`). No real Spring producer was run.

@@ -21,12 +21,16 @@ final class KafkaBinding {
         Bytes value = record.value() == null ? Bytes.EMPTY : Bytes.of(record.value());
         List<Map.Entry<String, byte[]>> attributes = new ArrayList<>();
         String contentType = null;
+        String springType = null;
         for (Header header : record.headers()) {
             if (header.value() == null) {
                 continue;
             }
             if (header.key().equalsIgnoreCase("content-type")) {
                 contentType = new String(header.value(), UTF_8);
+            } else if (header.key().equals("contentType")) {
+                // Spring's own name for it. Some of its versions write a header as a JSON string.
+                springType = new String(header.value(), UTF_8).replace("\"", "");
             } else if (header.key().equalsIgnoreCase("content-encoding")) {
                 String coding = new String(header.value(), UTF_8);
                 if (!CloudEvents.isPlainCoding(coding)) {
@@ -41,7 +45,9 @@ final class KafkaBinding {
         // Tracing agents add their extension to records of either mode.
         boolean structured = attributes.stream().noneMatch(attribute -> CloudEvents.isInterpreted(attribute.getKey()))
                 || (contentType != null && startsWith(contentType, "application/cloudevents"));
-        return structured ? CloudEvents.decodeOne(value) : CloudEvents.decodeBinary(attributes, contentType, value);
+        return structured
+                ? CloudEvents.decodeOne(value)
+                : CloudEvents.decodeBinary(attributes, contentType == null ? springType : contentType, value);
     }
 
     private static boolean startsWith(String text, String prefix) {

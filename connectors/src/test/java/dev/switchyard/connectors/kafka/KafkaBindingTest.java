@@ -53,6 +53,23 @@ class KafkaBindingTest {
                 .isTrue();
     }
 
+    @Test
+    void springsNameForTheContentTypeCountsUnlessTheStandardOneIsThere() {
+        for (String header : new String[] {"contentType=application/x-protobuf", "contentType=\"application/avro\""}) {
+            assertThat(only(decode("2", ATTRIBUTES + header)).value().isAbsent())
+                    .as(header)
+                    .isTrue();
+        }
+        assertThat(only(decode(DATA, ATTRIBUTES + "contentType=\"application/json\""))
+                        .value()
+                        .toBigDecimal())
+                .isEqualTo("7");
+        assertThat(only(decode("2", ATTRIBUTES + "content-type=application/avro contentType=application/json"))
+                        .value()
+                        .isAbsent())
+                .isTrue();
+    }
+
     private static DecodedEvents decode(String value, String headers) {
         ConsumerRecord<byte[], byte[]> record = new ConsumerRecord<>("usage", 0, 0, new byte[0], value.getBytes(UTF_8));
         for (String header : headers.strip().split(" ", -1)) {
