@@ -14,6 +14,9 @@ final class FileSearch implements IdentityLookup.Search {
 
     private final List<Read> reads = new ArrayList<>();
     private final boolean[] hits;
+    /** Found in memory, so not swept and never reported: a claim may be dropped while the search waits. */
+    private final boolean[] skipped;
+
     private final long throughSerial;
     private final long retirements;
     private final LongSupplier nanoTime;
@@ -28,6 +31,7 @@ final class FileSearch implements IdentityLookup.Search {
     FileSearch(int identities, long throughSerial, long retirements, LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
         hits = new boolean[identities];
+        skipped = new boolean[identities];
         this.throughSerial = throughSerial;
         this.retirements = retirements;
     }
@@ -40,6 +44,7 @@ final class FileSearch implements IdentityLookup.Search {
     void add(Sweep wanted, boolean[] found) {
         sweep = wanted;
         System.arraycopy(found, 0, hits, 0, hits.length);
+        System.arraycopy(found, 0, skipped, 0, hits.length);
     }
 
     int identities() {
@@ -92,7 +97,7 @@ final class FileSearch implements IdentityLookup.Search {
 
     void report(boolean[] found) {
         for (int i = 0; i < hits.length; i++) {
-            found[i] |= hits[i];
+            found[i] |= hits[i] && !skipped[i];
         }
     }
 }

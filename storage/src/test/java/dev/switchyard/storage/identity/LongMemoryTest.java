@@ -408,6 +408,32 @@ class LongMemoryTest {
         }
     }
 
+    /** A resend meets its original's claim and waits for the disk. Meanwhile a barrier voids the original's batch, or it is applied. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSearchThatHasWaitedFindsAClaimedIdentityOnlyIfItsBatchCounted(boolean applied) throws IOException {
+        allowance = Model.ALL_ON_DISK;
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            fill(store, 5, 5000);
+            Fingerprints asked = Model.fingerprints(List.of(new Model.Id(1, 1)));
+            store.claim(asked, new boolean[] {true}, Model.find(store, asked));
+            boolean[] found = new boolean[1];
+            IdentityLookup.Search search = Objects.requireNonNull(store.find(asked, found, null));
+
+            if (applied) {
+                store.add(asked, 0, 0);
+                fill(store, 5, 5000);
+            }
+            store.dropClaims();
+            while (search != null) {
+                search.run();
+                search = store.find(asked, found, search);
+            }
+
+            assertThat(found[0]).isEqualTo(applied);
+        }
+    }
+
     @Test
     void pagesHoldEveryIdentityOnceAndLeaveNoneOutWhenAnotherReplicaTakesOver() throws IOException {
         try (DiskIdentityStore one = open("a", null, -1);
