@@ -6,12 +6,14 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.InvoiceStanding;
+import dev.switchyard.core.adjustment.LostCorrection;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
@@ -130,6 +132,26 @@ class PeriodUsageTest {
 
         node.answer("hasBackfillsOf", true);
         assertThat(client.get(USAGE + span).json().get("sealed").asBoolean()).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "period=2027-01&so_far=true, partial",
+        "from=2027-01-04T10:00:00Z&to=2027-01-04T10:05:00Z, final",
+        "window=1m&from=2027-01-04T10:00:00Z&to=2027-01-04T10:05:00Z, final"
+    })
+    void anUnsealedTotalThatMayLackALateAdditionSaysSo(String span, String otherwise) throws IOException {
+        assertThat(fields(client.get(USAGE + span).json(), "status", "sealed")).containsExactly(otherwise, "false");
+        long fromS = time("10:00:00").getEpochSecond();
+        LostCorrection lost = new LostCorrection(
+                LostCorrection.Cause.LATE_ADDITION, fromS, fromS + 60, BucketSet.ALL, 0, false, 60, "v1");
+        node.answer("invoiceStanding", new InvoiceStanding(1, false, false, List.of(), List.of(lost)));
+
+        JsonNode reply = client.get(USAGE + span).json();
+
+        assertThat(fields(reply, "status", "sealed")).containsExactly("incomplete", "false");
+        assertThat(reply.get("totals")).isNotEmpty();
+        assertThat(client.get(JANUARY).json().get("status").asText()).isEqualTo("pending");
     }
 
     @Test

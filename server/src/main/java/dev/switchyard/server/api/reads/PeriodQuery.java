@@ -109,7 +109,7 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
                 : Instant.ofEpochSecond(runs.get(runs.size() - 1).toS());
         UsageTotals.Overall shown = through.equals(to)
                 ? totals.withCorrections(overall, asked.incompleteWanted)
-                : new UsageTotals.Overall("partial", false);
+                : totals.unsealed("partial");
         Head head = new Head(shown.status(), shown.sealed(), from, to, through, asOf(windows));
         return json.parts(json.object(head, totals.fields(json, new PageCursor(sorted.pages()))));
     }

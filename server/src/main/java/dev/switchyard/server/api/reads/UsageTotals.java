@@ -47,7 +47,7 @@ record UsageTotals(
     /** People invoice from a sealed reply, so one whose windows have sealed must have its corrections whole too. */
     Overall withCorrections(Overall ofWindows, boolean incompleteWanted) {
         if (!ofWindows.sealed()) {
-            return ofWindows;
+            return unsealed(ofWindows.status());
         }
         if (!backfillsAwaited || check.predatesSealing()) {
             throw new BackfillsUnchecked();
@@ -61,6 +61,11 @@ record UsageTotals(
             throw new Problem(410, lost.describe() + ". Add incomplete=true to read what there is");
         }
         return lost == null ? ofWindows : new Overall("incomplete", false);
+    }
+
+    /** Nobody invoices from it, so a total that may be short is marked, and not refused. */
+    Overall unsealed(String status) {
+        return new Overall(check.lost() == null || status.equals(PENDING) ? status : "incomplete", false);
     }
 
     void add(Window window, Bytes block, RowSorter sorter) {
