@@ -51,8 +51,10 @@ record IdentityWarnings(Retention retention, List<Heartbeat> beats, long logTime
                 ? "%s has no %s for more identities, so new events get %s.".formatted(first.node, room, refusal)
                 : "At the present rate, %s runs out of %s for identities at about %s, and new events then get %s."
                         .formatted(first.node, room, roomRunsOutAt(), refusal);
+        // Three logs have nine replicas, so one of four nodes still holds them all.
+        String nodes = beats.size() < 5 ? " nodes (to five or more)" : " nodes";
         // Another program may have filled it, and a shorter span cannot be taken back.
-        return trouble + (ofDisk ? " Free some disk, add" : " Add") + " nodes, or remember them for less than "
+        return trouble + (ofDisk ? " Free some disk, add" : " Add") + nodes + ", or remember them for less than "
                 + Durations.format(retention.rememberS())
                 + " with `switchyard retention --remember TIME`.";
     }

@@ -1,6 +1,7 @@
 package dev.switchyard.core.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.control.Command.SetRetention;
 import dev.switchyard.core.control.Config;
@@ -33,7 +34,7 @@ class RememberTest {
         assertThat(status.warnings())
                 .singleElement()
                 .asString()
-                .contains("n1 runs out of memory", "Add nodes", "retention --remember");
+                .contains("n1 runs out of memory", "Add nodes (to five or more)", "retention --remember");
         assertThat(status.retention().rememberS())
                 .as("only an operator shortens it")
                 .isEqualTo(DAY_S);
@@ -65,6 +66,18 @@ class RememberTest {
             runWithRoomFor(grown, logsThatFit, 700);
             assertThat(grown.state.roster().revision()).isEqualTo(revision);
         }
+    }
+
+    /** Expected to fail: see the README's known issues. The test above, with five nodes, is its control. */
+    @Test
+    void aFourthNodeMakesRoomOnThreeThatAreFull() {
+        Rig grown = new Rig(Rig.members(3, 0), 3);
+        Rig.members(4, 0).forEach(member -> grown.nodes.put(member.name(), member));
+        runWithRoomFor(grown, 2, 700);
+
+        assertThatThrownBy(() -> assertThat(grown.leader.fullNodes(grown.nowMs)).isEmpty())
+                .isInstanceOf(AssertionError.class);
+        assertThat(grown.heldBy("n3")).anyMatch(GroupId::isPartition);
     }
 
     private static void runWithRoomFor(Rig rig, int logsThatFit, int seconds) {

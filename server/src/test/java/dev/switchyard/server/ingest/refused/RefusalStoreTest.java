@@ -49,6 +49,33 @@ class RefusalStoreTest {
         }
     }
 
+    /**
+     * Expected to fail: see the README's known issues. It shows a cause of the stall, a database write for each event on
+     * each of three nodes, and does not time it. The test below is its control.
+     */
+    @Test
+    void aFloodOfLateEventsCostsNoWriteForEach(@TempDir Path folder) throws Exception {
+        long writes = writesFor(refusals(0, 1000), folder);
+
+        assertThatThrownBy(() -> assertThat(writes).isLessThan(100)).isInstanceOf(AssertionError.class);
+    }
+
+    @Test
+    void theSameFloodAsABackfillCostsNoWriteForEach(@TempDir Path folder) throws Exception {
+        List<Refusal> backfilled = refusals(0, 1000).stream()
+                .map(late -> Refusal.settled(SELF, late.atS(), late.event()))
+                .toList();
+
+        assertThat(writesFor(backfilled, folder)).isLessThan(100);
+    }
+
+    private static long writesFor(List<Refusal> batch, Path folder) throws Exception {
+        try (RefusalStore store = new RefusalStore(folder, SELF, MAX_BYTES)) {
+            store.add(batch, 0, 0);
+            return store.writes();
+        }
+    }
+
     @Test
     void aDamagedStoreIsSetAsideAndLaterEventsAreKept(@TempDir Path data) throws Exception {
         Path folder = data.resolve("late");
