@@ -45,6 +45,15 @@ class AbandonedReplacementTest {
         assertThat(reportToRootAt(4, shard).lanes()).hasSize(1);
     }
 
+    @Test
+    void norToOneThatLacksTheWaiver() {
+        LedgerState shard =
+                after(GroupId.ledgerShard(0), HOLD, REPLACE, LedgerOrder.of(LedgerOrder.Kind.RELEASE, "v1", NOW_S));
+
+        assertThat(reportToRootAt(3, shard).lanes()).isEmpty();
+        assertThat(reportToRootAt(4, shard).lanes()).hasSize(1);
+    }
+
     private static LedgerState after(GroupId group, LedgerOrder... orders) {
         LedgerState ledger = new LedgerState(SETTINGS, group, false, new MemorySealedStore(), alarm -> {
             throw new AssertionError(alarm);

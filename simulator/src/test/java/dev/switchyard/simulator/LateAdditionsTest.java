@@ -115,6 +115,19 @@ class LateAdditionsTest {
     }
 
     @Test
+    void norDoesOneWhoseModelIsPatchedOnlyAfterTheOrderToReplace() {
+        ownFrom(10, CANARY, null);
+        order(LedgerOrder.doubt("v1", START_S + 99, "v1-b0", 0));
+        doubt(0);
+        order(replacement("v2-b2", "v1"));
+        order(LedgerOrder.fence("v1", START_S + 99, "v1-b3"));
+
+        recompute("v2-b2", "v1");
+
+        assertThat(refused("acme")).isEqualTo(".xxxxxxxxx .x");
+    }
+
+    @Test
     void whatItBackfilledOrRestatedCountsTooAndItsOwnRunCannotPutThatRight() {
         AdjustmentBlock noRow = AdjustmentBlock.empty(new Window(10, START_S), Partitioner.bucket("acme"), "v2");
         AdjustmentSlice.cut(new AdjustmentSlice.Basis(0, 1, 1), 1, List.of(noRow), Bytes.EMPTY, 1000)
@@ -155,10 +168,13 @@ class LateAdditionsTest {
     }
 
     private void recompute(String build, @Nullable String like) {
+        late().recomputed(replacement(build, like));
+    }
+
+    private static LedgerOrder replacement(String build, @Nullable String like) {
         LedgerOrder.Reach whole = new LedgerOrder.Reach(0, 0, true, 0, null);
         Map<String, Long> sealedS = Map.of("v1", START_S + 95, "v2", START_S + 95);
-        late().recomputed(LedgerOrder.hold("v2", START_S + 99, build, like, START_S, whole)
-                .replacement(START_S + 99, sealedS));
+        return LedgerOrder.hold("v2", START_S + 99, build, like, START_S, whole).replacement(START_S + 99, sealedS);
     }
 
     private void doubt(long sealedS) {

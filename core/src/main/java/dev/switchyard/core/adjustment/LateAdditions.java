@@ -110,10 +110,11 @@ public record LateAdditions(AdjustmentView view, Routing routing, Settings setti
     }
 
     private Stream<LedgerOrder> orders(LedgerOrder.Kind kind) {
-        return routing.epochs().stream()
-                .map(Epoch::order)
-                .filter(Objects::nonNull)
-                .filter(order -> order.kind() == kind);
+        return orders().filter(order -> order.kind() == kind);
+    }
+
+    private Stream<LedgerOrder> orders() {
+        return routing.epochs().stream().map(Epoch::order).filter(Objects::nonNull);
     }
 
     /** Also where it made no row, which is how such a loss mostly looks. */
@@ -136,7 +137,7 @@ public record LateAdditions(AdjustmentView view, Routing routing, Settings setti
         return found;
     }
 
-    /** Takes each order to replace. */
+    /** Takes each order to replace once it has been carried out, since until then it may be waived. */
     public void recomputed(LedgerOrder order) {
         LedgerOrder.Reach reach = order.reach();
         if (reach == null || givesDoubtedRows(order)) {
@@ -155,12 +156,15 @@ public record LateAdditions(AdjustmentView view, Routing routing, Settings setti
         });
     }
 
-    /** A build can add too late after its rows have caught up, and before the order that puts them in place. */
+    /** A build can add too late after its rows have caught up, and before they are in place. */
     private boolean givesDoubtedRows(LedgerOrder replace) {
+        List<LedgerOrder> since =
+                orders().dropWhile(order -> !order.equals(replace)).toList();
         return orders(LedgerOrder.Kind.DOUBT)
                 .anyMatch(doubt -> doubt.build().equals(replace.build())
+                        || (doubt.version().equals(replace.version()) && since.contains(doubt))
                         || (doubt.version().equals(replace.like())
-                                && laterFences(doubt).findAny().isEmpty()));
+                                && (since.contains(doubt) || laterFences(doubt).allMatch(since::contains))));
     }
 
     private boolean replaces(LedgerOrder order, LedgerOrder.Reach reach, Window window) {

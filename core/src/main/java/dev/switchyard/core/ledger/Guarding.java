@@ -6,6 +6,7 @@ import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
@@ -70,10 +71,11 @@ final class Guarding {
         }
     }
 
-    /** Call it after cursors move, and before windows follow them. */
-    void settle() {
-        replacements.settle();
+    /** Call it after cursors move, and before windows follow them. Returns as {@link Replacements#settle} does. */
+    List<LedgerOrder> settle() {
+        List<LedgerOrder> carriedOut = replacements.settle();
         guarded.settle(replacements::replacedThroughS);
+        return carriedOut;
     }
 
     /** On a shard: what the root has yet to hear. */

@@ -128,7 +128,7 @@ public final class LedgerState {
         entry.reports().forEach(rootDesk::take);
         entry.root().forEach(everywhere -> shardDesk().followRoot(everywhere));
         if (entry.movesCursors()) {
-            guarding.settle();
+            guarding.settle().forEach(this::noteRecomputed);
             book.settle();
             archive.sealingTimes.note(progress.sealedThroughS(), timeS());
             shadows.settle(timeS(), progress.routing(), progress::isFinal, progress::lowestS);
@@ -173,7 +173,7 @@ public final class LedgerState {
                 guarding.addEpoch(epoch);
                 AdjustmentView adjustments = archive.adjustments.view();
                 new StaleBackfills(adjustments.store()).note(epoch, adjustments, progress.routing(), settings);
-                noteLateAdditions(epoch.order(), new LateAdditions(adjustments, progress.routing(), settings));
+                noteDoubt(epoch.order());
                 if (epoch.closed()) {
                     // The last backup would lack whatever they record, so none begins either.
                     new RestateRuns(adjustments.store()).endOperators();
@@ -188,19 +188,22 @@ public final class LedgerState {
         }
     }
 
-    private void noteLateAdditions(@Nullable LedgerOrder order, LateAdditions late) {
-        if (order == null || isShard()) {
-            return;
-        }
-        if (order.kind() == LedgerOrder.Kind.DOUBT) {
+    private void noteDoubt(@Nullable LedgerOrder order) {
+        if (order != null && order.kind() == LedgerOrder.Kind.DOUBT && !isShard()) {
             long sinceS = Objects.requireNonNull(order.replayAfterS());
-            late.doubt(
-                    order,
-                    Math.max(progress.firstTickS(), archive.sealingTimes.sealedByS(sinceS)),
-                    progress.sealedThroughS());
-        } else if (order.kind() == LedgerOrder.Kind.REPLACE) {
-            late.recomputed(order);
+            long sealedS = Math.max(progress.firstTickS(), archive.sealingTimes.sealedByS(sinceS));
+            lateAdditions().doubt(order, sealedS, progress.sealedThroughS());
         }
+    }
+
+    private void noteRecomputed(LedgerOrder replace) {
+        if (!isShard()) {
+            lateAdditions().recomputed(replace);
+        }
+    }
+
+    private LateAdditions lateAdditions() {
+        return new LateAdditions(archive.adjustments.view(), progress.routing(), settings);
     }
 
     private void take(Chunk whole) {

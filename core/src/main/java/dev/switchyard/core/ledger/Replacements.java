@@ -14,6 +14,7 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -209,15 +210,22 @@ final class Replacements {
         return replacement.isOrdered() ? replacement.order.atS() : Long.MAX_VALUE;
     }
 
-    void settle() {
+    /** Returns the orders to replace that have now been carried out for all rows. */
+    List<LedgerOrder> settle() {
+        List<LedgerOrder> carriedOut = new ArrayList<>();
         for (Replacement each : List.copyOf(underWay.values())) {
             if (each.shownAtS != 0 && !each.done && !progress.isRoot() && hasAllRows(each)) {
                 replaceAll(each);
             }
             if (each.isOrdered() && progress.lowestS(Lane.owner(each.order.version())) > each.order.atS()) {
                 end(each.order.version());
+                // The root replaces no rows, so there only a release makes it done.
+                if (!(progress.isRoot() && each.done)) {
+                    carriedOut.add(each.order);
+                }
             }
         }
+        return carriedOut;
     }
 
     private boolean hasAllRows(Replacement replacement) {

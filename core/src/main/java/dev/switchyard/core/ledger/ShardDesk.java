@@ -32,12 +32,14 @@ record ShardDesk(int shard, Progress progress, WindowBook book, Shadows shadows,
         return new ShardReport(shard, progress.timeS(), lanes, awaited, vitals, guarding.report(root.newestFinding()));
     }
 
-    /** None while the root lacks a hold. That may have ended a replacement here, which the root would take for done. */
+    /** None while the root lacks a hold or a release. That may have ended a replacement here, which the root would take for done. */
     private Stream<LaneStanding> lanesFor(ShardReportReply root) {
         List<Epoch> epochs = progress.routing().epochs();
-        boolean lacksHold = epochs.subList((int) Math.min(root.epoch(), epochs.size()), epochs.size()).stream()
-                .anyMatch(epoch -> epoch.order() != null && epoch.order().kind() == LedgerOrder.Kind.HOLD);
-        return lacksHold ? Stream.empty() : root.lanes().stream().filter(this::isNeeded);
+        boolean lacksEnd = epochs.subList((int) Math.min(root.epoch(), epochs.size()), epochs.size()).stream()
+                .map(Epoch::order)
+                .anyMatch(order -> order != null
+                        && (order.kind() == LedgerOrder.Kind.HOLD || order.kind() == LedgerOrder.Kind.RELEASE));
+        return lacksEnd ? Stream.empty() : root.lanes().stream().filter(this::isNeeded);
     }
 
     /** The root itself carries the cursors of a lane that has nothing left to commit. */
