@@ -20,6 +20,8 @@ issues ran in turn, with four system tests at a time.
 The parts need copies because each cleans or rebuilds `target`. Maven 3.8 does not lock its local repository, so one quick test first fetches what they share. Parts that only
 compute run under `nice`. The README's command is now the longest part, since it tests one module at a time.
 
+With the rolling upgrade as a sixth part and many new tests, a whole run took 778 s on a machine that had little else to do, of which the README's command took 742.
+
 ## What went wrong
 
 Tests picked a random range of ports that was free at that moment. But a cluster's spare nodes, and nodes that a test has killed, do not hold theirs. With six at a time, `GrowthTest`

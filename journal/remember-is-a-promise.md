@@ -66,6 +66,15 @@ While identities fit in memory, an event takes the same path as before. `bench -
 
 A cluster of 0.4 with room for 2 million identities, at 10,000 events/s, was upgraded. It started with `--remember 2m`, of the 200 s that would fill it.
 
+Later, all of 0.5's fixes so far (80521c7c) ran in turn with 0.4.0 on 32 quiet cores: `bench --windows 10s,20s --seconds 20`, 1M events/s, every run exact.
+
+| | 0.4.0 | 80521c7c |
+| --- | --- | --- |
+| CPU-seconds a million | 2.89, 2.70, 2.59 | 2.39, 2.35, 2.50 |
+| Ack p99, ms | 99, 102, 97 | 97, 93, 97 |
+
+So the promise costs nothing in a young cluster. Nobody worked on speed, and the gain has not been traced to a change. Such a run fills little of a day, so it says nothing of a full node.
+
 ## What is left
 
 A day is not cheap: 4 bytes of memory for each identity on each replica, a start reads all of it, and a new leader builds its screen from all of it. A split doubles them for the whole span, so it needs more spare memory than it did.
