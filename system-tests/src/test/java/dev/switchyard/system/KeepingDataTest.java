@@ -87,9 +87,13 @@ class KeepingDataTest {
             HttpUser user = new HttpUser(old.api());
             forgotten = Instant.ofEpochSecond(user.sendNow("forgotten", TENANTS));
             old.done("retention", "--remember", "1s");
+            // Status moves as soon as one replica has forgotten one of them, and the longer span would save the rest.
             TestCluster.await(
-                    "their identities are forgotten",
+                    "a replica has begun to forget them",
                     () -> Stream.ofNullable(old.status().certainSince()).anyMatch(forgotten::isBefore));
+            TestCluster.await(
+                    "every replica has forgotten them",
+                    () -> old.metric("switchyard_identities_stored").sum() == 0);
             old.done("retention", "--remember", "1h");
             counted = Window.containing(2, user.sendNow("first", TENANTS));
             user.awaitSealed(Window.containing(4, counted.endS()));
@@ -110,9 +114,8 @@ class KeepingDataTest {
                     fresh.run("send", held, "--backfill", "--json").exits(1).json();
 
             assertThat(sent.get("adjusted").asInt()).isEqualTo(2 * TENANTS);
-            assertThat(sent.get("duplicate").asInt() + sent.get("refused").asInt())
-                    .isEqualTo(2 * TENANTS);
-            assertThat(sent.get("refused").asInt()).as("the forgotten ones").isBetween(1, TENANTS);
+            assertThat(sent.get("duplicate").asInt()).isEqualTo(TENANTS);
+            assertThat(sent.get("refused").asInt()).as("the forgotten ones").isEqualTo(TENANTS);
             JsonNode usage = new HttpUser(fresh.api())
                     .get(HttpUser.usagePath("tenant-7", 2, counted.startS(), counted.endS() + 2));
             assertThat(usage.at("/adjusted_totals/0/count").asInt()).isEqualTo(3);

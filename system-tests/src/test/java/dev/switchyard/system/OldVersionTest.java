@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.client.api.ClusterApi;
-import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.client.api.Row;
 import dev.switchyard.client.api.WindowTotals;
 import dev.switchyard.core.control.leader.Status;
@@ -19,9 +18,6 @@ import dev.switchyard.load.generate.Shape;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -193,18 +189,6 @@ class OldVersionTest {
     }
 
     private static double ignoredCommits() {
-        Endpoints endpoints = CLUSTER.endpoints();
-        HttpClient http = HttpClient.newHttpClient();
-        return endpoints.urls().stream()
-                .map(url -> HttpRequest.newBuilder(url.resolve("/metrics"))
-                        .header("Authorization", "Bearer " + endpoints.token())
-                        .build())
-                .flatMap(request -> http.sendAsync(request, HttpResponse.BodyHandlers.ofLines())
-                        .join()
-                        .body())
-                .filter(line -> line.startsWith("switchyard_ledger_ignored_commits_total"))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.lastIndexOf(' '))))
-                .max()
-                .orElseThrow();
+        return CLUSTER.metric("switchyard_ledger_ignored_commits_total").max().orElseThrow();
     }
 }

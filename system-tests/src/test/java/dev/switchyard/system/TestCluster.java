@@ -19,6 +19,9 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.storage.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -143,6 +147,24 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, T
 
     public ClusterApi api() {
         return new ClusterApi(endpoints());
+    }
+
+    /** Each node's value of a series of {@code /metrics}. */
+    public DoubleStream metric(String series) {
+        Endpoints endpoints = endpoints();
+        HttpClient http = HttpClient.newHttpClient();
+        return endpoints.urls().stream()
+                .map(url -> HttpRequest.newBuilder(url.resolve("/metrics"))
+                        .header("Authorization", "Bearer " + endpoints.token())
+                        .build())
+                .map(request -> http.sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                        .join()
+                        .body()
+                        .lines()
+                        .filter(line -> line.startsWith(series + " "))
+                        .findFirst()
+                        .orElseThrow())
+                .mapToDouble(line -> Double.parseDouble(line.substring(series.length())));
     }
 
     public Status status() {
