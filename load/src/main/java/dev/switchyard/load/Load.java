@@ -94,10 +94,9 @@ public final class Load implements AutoCloseable {
             generators.add(thread("generator-" + stream, () -> traffic.run(plan, generator, stream)));
         }
         readers.add(thread("rows", () -> patrol.checkRows(plan.recheckEvery)));
-        int samplers = (plan.readsPerS + Patrol.READS_A_SAMPLER - 1) / Patrol.READS_A_SAMPLER;
-        for (int i = 0; i < samplers; i++) {
-            int seed = i;
-            readers.add(thread("reads-" + i, () -> patrol.sampleTenants(1000L * samplers / plan.readsPerS, seed)));
+        readers.add(thread("verifier", traffic::verify));
+        if (plan.readsPerS > 0) {
+            readers.add(thread("reads", () -> patrol.sampleTenants(plan.readsPerS, task -> thread("read", task::run))));
         }
         LongConsumer delays = delayMs -> stopwatches.forEach(stopwatch -> stopwatch.turnedFinal(delayMs));
         for (long sizeS : settings.windowsS()) {
@@ -170,6 +169,7 @@ public final class Load implements AutoCloseable {
         readers.forEach(Thread::interrupt);
         if (senderClosed.compareAndSet(false, true)) {
             sender.close();
+            traffic.verifyAnswered();
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** How a load is sent and checked. By default: the standard shape, flat out, through the Java client. */
 public final class LoadPlan {
     private static final int MAX_BATCH = 10_000;
+    private static final int MOST_CONNECTIONS = 50_000;
 
     final Shape shape;
     final Map<String, BigDecimal> scales = new ConcurrentHashMap<>();
@@ -21,7 +22,7 @@ public final class LoadPlan {
     int readsPerS;
     Duration recheckEvery = Duration.ofSeconds(1);
     private int threads = -1;
-    private int connections = 256;
+    private int connections;
     private int fewestInBatch;
     private int mostInBatch;
 
@@ -60,7 +61,7 @@ public final class LoadPlan {
 
     /** Reads of one tenant in an unsealed window, besides the few that checking needs. */
     public LoadPlan reads(int perSecond) {
-        Shape.require(perSecond >= 0 && perSecond <= 1000, "reads must be 0 to 1,000 a second");
+        Shape.require(perSecond >= 0 && perSecond <= 10_000, "reads must be 0 to 10,000 a second");
         readsPerS = perSecond;
         return this;
     }
@@ -81,7 +82,7 @@ public final class LoadPlan {
 
     /** HTTP connections. */
     public LoadPlan connections(int count) {
-        Shape.require(count >= 1 && count <= 50_000, "connections must be 1 to 50,000");
+        Shape.require(count >= 1 && count <= MOST_CONNECTIONS, "connections must be 1 to 50,000");
         connections = count;
         return this;
     }
@@ -108,16 +109,31 @@ public final class LoadPlan {
         return this;
     }
 
+    /** By default, so many that each is busy for about a quarter of the time, and a batch seldom waits for another. */
     public int threads() {
         if (threads >= 0) {
             return threads;
         }
-        int most = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
-        return eventsPerS == 0 ? most : (int) Math.min(most, Math.ceil(eventsPerS / 500_000));
+        int cores = Runtime.getRuntime().availableProcessors();
+        if (eventsPerS == 0) {
+            return Math.max(1, Math.min(4, cores / 4));
+        }
+        double requestsPerS = mostInBatch == 0 ? 0 : eventsPerS / meanBatch();
+        double needed = eventsPerS / (via == Via.HTTP ? 1_000_000 : 500_000)
+                + eventsPerS * gzippedShare / 40_000
+                + requestsPerS / 20_000;
+        return (int) Math.min(Math.max(1, cores / 3), Math.ceil(needed));
     }
 
+    /** By default, enough for acks that take a quarter of a second. With too few, they would set the rate. */
     public int connections() {
-        return connections;
+        return connections > 0
+                ? connections
+                : (int) Math.min(MOST_CONNECTIONS, Math.max(256, eventsPerS * burst / meanBatch() / 4));
+    }
+
+    private double meanBatch() {
+        return (fewestInBatch() + mostInBatch()) / 2.0;
     }
 
     public int fewestInBatch() {

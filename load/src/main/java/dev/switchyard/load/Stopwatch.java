@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 public final class Stopwatch {
     private final long startNs = System.nanoTime();
     private final Histogram ackUs = new Histogram(3);
+    private final Histogram sendDelayUs = new Histogram(3);
     private final Histogram finalUs = new Histogram(3);
     private final Histogram tenantReadUs = new Histogram(3);
     private final Histogram fullReadUs = new Histogram(3);
@@ -29,15 +30,17 @@ public final class Stopwatch {
                 events,
                 Math.round(events / seconds),
                 latency(ackUs),
+                latency(sendDelayUs),
                 Math.max(longestGapNs, nowNs - lastAckNs) / 1_000_000,
                 latency(finalUs),
                 latency(tenantReadUs),
                 latency(fullReadUs));
     }
 
-    synchronized void acked(int size, int accepted, long dueNs) {
+    synchronized void acked(int size, int accepted, long dueNs, long sentNs) {
         long nowNs = System.nanoTime();
         ackUs.recordValueWithCount((nowNs - dueNs) / 1000, size);
+        sendDelayUs.recordValueWithCount(Math.max(0, sentNs - dueNs) / 1000, size);
         longestGapNs = Math.max(longestGapNs, nowNs - lastAckNs);
         lastAckNs = nowNs;
         events += accepted;
@@ -54,7 +57,7 @@ public final class Stopwatch {
     private static Figures.@Nullable Latency latency(Histogram us) {
         return us.getTotalCount() == 0
                 ? null
-                : new Figures.Latency(us.getTotalCount(), ms(us, 50), ms(us, 99), ms(us, 100));
+                : new Figures.Latency(us.getTotalCount(), ms(us, 50), ms(us, 99), ms(us, 99.9), ms(us, 100));
     }
 
     private static double ms(Histogram us, double percentile) {

@@ -13,6 +13,11 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 
 /** Sends batches, and tells the verifier and the stopwatches of each. */
 final class Traffic {
+    private static final long VERIFY_EVERY_MS = 5;
+
+    /** Verdicts wait here, so that no check holds up a socket and adds to the times that are measured. */
+    private final Queue<Runnable> unverified = new ConcurrentLinkedQueue<>();
+
     private final Sender sender;
     private final Verifier verifier;
     private final List<Stopwatch> stopwatches;
@@ -31,10 +36,13 @@ final class Traffic {
         int fewest = plan.fewestInBatch();
         int most = plan.mostInBatch();
         while (!Thread.interrupted()) {
-            int size = sizes.nextInt(fewest, most + 1);
-            long dueNs = pacer.await(size);
             Batch batch = Objects.requireNonNullElseGet(answered.poll(), () -> new Batch(most));
-            generator.fill(batch, size, System.currentTimeMillis());
+            boolean repeats = generator.repeats(batch);
+            int size = repeats ? batch.size : sizes.nextInt(fewest, most + 1);
+            long dueNs = pacer.await(size);
+            if (!repeats) {
+                generator.fill(batch, size, System.currentTimeMillis());
+            }
             send(batch, dueNs, () -> answered.add(batch));
         }
     }
@@ -44,13 +52,29 @@ final class Traffic {
         try {
             sender.send(batch, () -> {
                 int accepted = accepted(batch);
-                stopwatches.forEach(stopwatch -> stopwatch.acked(batch.size, accepted, dueNs));
-                verifier.answered(ticket, batch);
-                done.run();
+                stopwatches.forEach(stopwatch -> stopwatch.acked(batch.size, accepted, dueNs, batch.sentNs));
+                unverified.add(() -> {
+                    verifier.answered(ticket, batch);
+                    done.run();
+                });
             });
         } catch (InterruptedException e) {
             verifier.withdraw(ticket);
             throw e;
+        }
+    }
+
+    /** Hands verdicts to the verifier until the thread is interrupted. */
+    void verify() throws InterruptedException {
+        while (true) {
+            verifyAnswered();
+            Thread.sleep(VERIFY_EVERY_MS);
+        }
+    }
+
+    void verifyAnswered() {
+        for (Runnable next = unverified.poll(); next != null; next = unverified.poll()) {
+            next.run();
         }
     }
 

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
 
 /** Reads windows through several nodes in turn, and hands every reply to the verifier. Any thread may call it. */
 final class WindowReader {
@@ -89,10 +90,11 @@ final class WindowReader {
     private boolean readRows(ClusterApi api, Window window, Query query, Verifier.Read read)
             throws InterruptedException {
         Deque<Reading> attempts = new ArrayDeque<>();
+        Supplier<Reading> sinks = read.sinks(query.fromSeries(), query.toSeries());
         long startNs = System.nanoTime();
         WindowState state = api.streamWindow(window, query.filter(), query.patience(), () -> {
             attempts.clear();
-            attempts.add(read.rows(query.fromSeries(), query.toSeries()));
+            attempts.add(sinks.get());
             return attempts.element();
         });
         long tookNs = System.nanoTime() - startNs;

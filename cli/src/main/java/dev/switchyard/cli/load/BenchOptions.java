@@ -201,7 +201,7 @@ final class BenchOptions {
         return List.of(
                 "%d nodes, %d partitions in %d logs, windows of %s, fsync before each ack. The log is trimmed as soon as it can be."
                         .formatted(nodes, settings.partitions(), settings.logs(), windows),
-                "The first %d s are left out as warm-up. Lateness is %s and --remember is %s, so identities were %s."
+                "The first %d s are the young phase, and count in no other figure. Lateness is %s and --remember is %s, so identities were %s."
                         .formatted(
                                 warmUpS,
                                 lateness,

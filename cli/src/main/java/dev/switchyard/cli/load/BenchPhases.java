@@ -43,7 +43,9 @@ final class BenchPhases {
     BenchResult run(LoadPlan plan) throws IOException, InterruptedException {
         JsonNode status = cluster.api().get("/v1/status", JsonNode.class);
         long rememberS = Math.max(status.at("/retention/remember_s").asLong(), settings.latenessS());
+        Lap first = new Lap();
         long warmUpS = warmUp();
+        BenchResult.Phase young = first.stop();
         Stopwatch whole = load.startStopwatch();
         BenchResult.Phase one = oneVersion();
         BenchResult.Phase shadow = options.ramp() == BenchOptions.Ramp.GUARDED ? shadow() : null;
@@ -52,6 +54,7 @@ final class BenchPhases {
         ResourceMeter.Memory memory = meter.memory();
         LoadReport report = checkLastWindows();
         return BenchResult.of(
+                young,
                 one,
                 shadow,
                 two,

@@ -9,8 +9,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What {@code bench} reports. Rate and cost are those with two versions live; latencies span all phases.
+ * What {@code bench} reports. Rate and cost are those with two versions live; latencies span all phases but the first.
  *
+ * @param young the warm-up, from the cluster's first event
  * @param ackGapMs the longest time without an ack, through the ramp step and any kill
  * @param shadow a guarded ramp before its first step
  * @param idleCores what the cluster used after the load had ended
@@ -20,11 +21,14 @@ record BenchResult(
         long eventsPerS,
         @JsonProperty("cpu_s_per_million") double cpuSPerMillion,
         @Nullable Double ackP99Ms,
+        @Nullable Double ackP999Ms,
+        @Nullable Double readP99Ms,
         @Nullable Double finalP99Ms,
         @Nullable Double finalMaxMs,
         long finalSamples,
         boolean exact,
         long ackGapMs,
+        Phase young,
         Phase oneVersion,
         @Nullable Phase shadow,
         Phase twoVersions,
@@ -44,7 +48,9 @@ record BenchResult(
             @JsonProperty("workers_cpu_s_per_million") double workersCpuSPerMillion,
             @JsonProperty("generator_cpu_s_per_million") double generatorCpuSPerMillion,
             double cores,
-            long diskBytesPerEvent) {
+            long diskBytesPerEvent,
+            Figures.@Nullable Latency ack,
+            Figures.@Nullable Latency tenantRead) {
         static Phase of(Figures figures, ResourceMeter.Cpu cpu) {
             double millions = Math.max(1, figures.events()) / 1e6;
             return new Phase(
@@ -55,7 +61,9 @@ record BenchResult(
                     round(cpu.workersS() / millions),
                     round(cpu.generatorS() / millions),
                     round(cpu.clusterS() / figures.seconds()),
-                    cpu.writtenBytes() / Math.max(1, figures.events()));
+                    cpu.writtenBytes() / Math.max(1, figures.events()),
+                    figures.ack(),
+                    figures.tenantRead());
         }
 
         private static double round(double value) {
@@ -72,11 +80,13 @@ record BenchResult(
                     workersCpuSPerMillion,
                     cores,
                     diskBytesPerEvent,
-                    generatorCpuSPerMillion);
+                    generatorCpuSPerMillion,
+                    Summaries.ms(ack, Figures.Latency::p99Ms));
         }
     }
 
     static BenchResult of(
+            Phase young,
             Phase one,
             @Nullable Phase shadow,
             Phase two,
@@ -87,16 +97,20 @@ record BenchResult(
             Map<String, Object> ranWith,
             List<String> notes) {
         Figures.Latency ack = whole.ack();
+        Figures.Latency read = whole.tenantRead();
         Figures.Latency toFinal = whole.timeToFinal();
         return new BenchResult(
                 two.eventsPerS(),
                 two.cpuSPerMillion(),
                 ack == null ? null : ack.p99Ms(),
+                ack == null ? null : ack.p999Ms(),
+                read == null ? null : read.p99Ms(),
                 toFinal == null ? null : toFinal.p99Ms(),
                 toFinal == null ? null : toFinal.maxMs(),
                 toFinal == null ? 0 : toFinal.samples(),
                 check.exact(),
                 whole.ackGapMs(),
+                young,
                 one,
                 shadow,
                 two,
@@ -118,7 +132,9 @@ record BenchResult(
                 "WORKERS",
                 "CORES BUSY",
                 "DISK B/EVENT",
-                "GENERATOR");
+                "GENERATOR",
+                "ACK P99");
+        young.addTo(phases, "young");
         oneVersion.addTo(phases, "one version");
         if (shadow != null) {
             shadow.addTo(phases, "in shadow");

@@ -21,7 +21,8 @@ final class LoadOptions {
     @Option(
             names = "--load",
             paramLabel = "NAME",
-            description = "meterline (default for bench), small-senders, huge-tenant or bare (default for load)."
+            description = "meterline (default for bench), small-senders, single-events, huge-tenant, held-out-large,"
+                    + " held-out-small or bare (default for load)."
                     + " It sets the defaults of the other options.")
     private @Nullable String name;
 
@@ -37,20 +38,26 @@ final class LoadOptions {
     @Option(names = "--gzipped", paramLabel = "PERCENT", description = "Requests that are gzipped.")
     private @Nullable Double gzipped;
 
-    @Option(names = "--seed", paramLabel = "N", description = "Default: 1.")
-    private long seed = 1;
+    @Option(names = "--seed", paramLabel = "N", description = "Of the events, and of their spellings.")
+    private @Nullable Long seed;
 
     @Option(names = "--tenants", paramLabel = "N", description = "Zipf-distributed.")
     private @Nullable Integer tenants;
 
-    @Option(names = "--meters", paramLabel = "N", description = "For each tenant, 1 to 8. Default: 4.")
-    private int meters = 4;
+    @Option(names = "--meters", paramLabel = "N", description = "For each tenant, 1 to 8.")
+    private @Nullable Integer meters;
 
     @Option(names = "--resent", paramLabel = "PERCENT", description = "Events sent twice. Default: 1.")
     private double resent = 1;
 
     @Option(names = "--late", paramLabel = "PERCENT", description = "Events from the past.")
     private @Nullable Double late;
+
+    @Option(names = "--too-late", paramLabel = "PERCENT", description = "Events from before the cluster's lateness.")
+    private @Nullable Double tooLate;
+
+    @Option(names = "--repeated", paramLabel = "PERCENT", description = "Requests that are sent again whole.")
+    private @Nullable Double repeated;
 
     @Option(names = "--early", paramLabel = "PERCENT", description = "Events from the future. Default: 0.")
     private double early;
@@ -76,10 +83,10 @@ final class LoadOptions {
     @Option(names = "--batch", paramLabel = "N|LOW-HIGH", description = "Events in a request. Default: by the rate.")
     private @Nullable String batch;
 
-    @Option(names = "--connections", paramLabel = "N", description = "With --via http.")
+    @Option(names = "--connections", paramLabel = "N", description = "With --via http. Default: by the rate.")
     private @Nullable Integer connections;
 
-    @Option(names = "--threads", paramLabel = "N", description = "Generator threads. Default: 1 to 4.")
+    @Option(names = "--threads", paramLabel = "N", description = "Generator threads. Default: by the rate.")
     private @Nullable Integer threads;
 
     @Option(names = "--reads", paramLabel = "PER_S", description = "More reads of single tenants, to time them.")
@@ -116,47 +123,68 @@ final class LoadOptions {
     }
 
     private double late() {
-        return requireNonNullElse(late, named().late());
+        return requireNonNullElse(late, named().late);
+    }
+
+    private double tooLate() {
+        return requireNonNullElse(tooLate, named().tooLate);
+    }
+
+    private double repeated() {
+        return requireNonNullElse(repeated, named().repeated);
+    }
+
+    private long seed() {
+        return requireNonNullElse(seed, named().seed);
+    }
+
+    private int meters() {
+        return requireNonNullElse(meters, named().meters);
     }
 
     private double huge() {
-        return requireNonNullElse(huge, named().huge());
+        return requireNonNullElse(huge, named().huge);
     }
 
     private double burst() {
-        return requireNonNullElse(burst, named().burst());
+        return requireNonNullElse(burst, named().burst);
     }
 
     private double gzipped() {
-        return requireNonNullElse(gzipped, named().gzipped());
+        return requireNonNullElse(gzipped, named().gzipped);
     }
 
     private int decimals() {
-        return requireNonNullElse(decimals, named().decimals());
+        return requireNonNullElse(decimals, named().decimals);
     }
 
     private int reads() {
-        return requireNonNullElse(reads, named().readsPerS());
+        return requireNonNullElse(reads, named().readsPerS);
     }
 
     /** @param more the command's own part of the shape and of the plan */
     LoadPlan plan(Function<Shape, LoadPlan> more) {
         try {
             Shape.require(burst() == 1 || rate() > 0, "--burst needs --rate");
-            Shape.require(late() + early + stray <= 100, "--late, --early and --stray add up to more than 100");
+            Shape.require(
+                    late() + tooLate() + early + stray <= 100,
+                    "--late, --too-late, --early and --stray add up to more than 100");
             LoadPlan plan = more.apply(shape())
                     .via(via())
                     .rate((double) rate())
                     .burst(burst())
                     .gzipped(gzipped() / 100)
                     .reads(reads())
-                    .connections(requireNonNullElse(connections, named().connections()))
                     .recheckEvery(recheck);
+            Integer connectionCount = connections != null ? connections : named().connections;
+            if (connectionCount != null) {
+                plan.connections(connectionCount);
+            }
             if (threads != null) {
                 Shape.require(threads > 0, "--threads must be at least 1");
                 plan.threads(threads);
             }
-            String sizes = batch != null ? batch : named().batch();
+            String sizes = batch != null ? batch : named().batch;
             if (sizes != null) {
                 Shape.require(sizes.matches("\\d{1,9}(-\\d{1,9})?"), "--batch is a number, or a range such as 1-100");
                 String[] ends = sizes.split("-", -1);
@@ -170,11 +198,13 @@ final class LoadOptions {
 
     private Shape shape() {
         return new Shape()
-                .seed(seed)
+                .seed(seed())
                 .tenants(tenants())
                 .fields(named().fields)
                 .sources(sources())
-                .meters(meters)
+                .meters(meters())
+                .tooLate(tooLate() / 100)
+                .repeated(repeated() / 100)
                 .resent(resent / 100)
                 .late(late() / 100)
                 .early(early / 100)
@@ -187,18 +217,32 @@ final class LoadOptions {
     /** What a run was made with, for its report. */
     Map<String, Object> describe(LoadPlan plan) {
         Map<String, Object> all = new LinkedHashMap<>();
-        all.put("name", named().toString());
+        all.put("name", named().name);
         all.put("via", via().name().toLowerCase(Locale.ROOT));
         all.put("rate", rate() == 0 ? "flat out" : rate());
-        all.put("seed", seed);
+        all.put("seed", seed());
         all.put("tenants", tenants());
         all.put("sources", sources());
-        all.put("meters", meters);
+        all.put("meters", meters());
         all.put(
                 "percent",
                 Map.of(
-                        "resent", resent, "late", late(), "early", early, "stray", stray, "huge", huge(), "gzipped",
-                        gzipped()));
+                        "resent",
+                        resent,
+                        "late",
+                        late(),
+                        "early",
+                        early,
+                        "stray",
+                        stray,
+                        "huge",
+                        huge(),
+                        "gzipped",
+                        gzipped(),
+                        "too_late",
+                        tooLate(),
+                        "repeated",
+                        repeated()));
         all.put("burst", burst());
         all.put("reads_per_s", reads());
         all.put("skew_ms", skew.toMillis());

@@ -33,13 +33,14 @@ final class Summaries {
                 report.violations());
     }
 
-    private static String ms(Figures.@Nullable Latency latency, ToDoubleFunction<Figures.Latency> figure) {
+    static String ms(Figures.@Nullable Latency latency, ToDoubleFunction<Figures.Latency> figure) {
         return latency == null ? "-" : figure.applyAsDouble(latency) + " ms";
     }
 
     static String latencies(Figures figures) {
-        Table table = new Table("MILLISECONDS", "P50", "P99", "MAX", "SAMPLES");
+        Table table = new Table("MILLISECONDS", "P50", "P99", "P99.9", "MAX", "SAMPLES");
         row(table, "ack", figures.ack());
+        row(table, "of it, in the generator", figures.sendDelay());
         row(table, "end + grace to final", figures.timeToFinal());
         row(table, "read one tenant", figures.tenantRead());
         row(table, "read all tenants", figures.fullRead());
@@ -48,7 +49,13 @@ final class Summaries {
 
     private static void row(Table table, String name, Figures.@Nullable Latency latency) {
         if (latency != null) {
-            table.row(name, latency.p50Ms(), latency.p99Ms(), latency.maxMs(), number(latency.samples()));
+            table.row(
+                    name,
+                    latency.p50Ms(),
+                    latency.p99Ms(),
+                    latency.p999Ms(),
+                    latency.maxMs(),
+                    number(latency.samples()));
         }
     }
 

@@ -19,6 +19,8 @@ public final class Batch {
 
     private final byte[] verdicts;
     public int size;
+    /** The {@link System#nanoTime} at which it first left the generator. */
+    public long sentNs;
 
     public Batch(int capacity) {
         series = new int[capacity];

@@ -3,6 +3,7 @@ package dev.switchyard.load.generate;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Makes one thread's events. The same shape, stream, clock and verdicts give the same events. */
@@ -10,6 +11,7 @@ public final class Generator {
     private static final int KEPT_FOR_RESENDS = 4096;
     private static final long MAX_UNITS = 9_999;
     private static final long STRAY_MARGIN_MS = 7_200_000;
+    private static final long TOO_LATE_MARGIN_MS = 60_000;
     /** Late and early events keep this far inside the limits, so that few are refused for time spent in a queue. */
     private static final double WITHIN_LIMIT = 0.9;
 
@@ -26,8 +28,8 @@ public final class Generator {
         this.shape = shape;
         this.population = population;
         this.settings = settings;
-        unusualShare = shape.lateShare + shape.earlyShare + shape.strayShare + shape.boundaryShare;
-        Shape.require(unusualShare <= 1, "late, early, stray and boundary events add up to more than 100%");
+        unusualShare = shape.lateShare + shape.earlyShare + shape.strayShare + shape.tooLateShare + shape.boundaryShare;
+        Shape.require(unusualShare <= 1, "late, early, stray, too late and boundary events add up to more than 100%");
         SplittableRandom root = new SplittableRandom(shape.seed);
         sourceSkewMs =
                 root.longs(shape.sources, -shape.skewMs, shape.skewMs + 1).toArray();
@@ -48,6 +50,21 @@ public final class Generator {
             batch.inDoubt[event] = false;
         }
         batch.size = size;
+    }
+
+    /** Now and then readies an answered batch to be sent again as it is, and says so. */
+    public boolean repeats(Batch batch) {
+        if (shape.repeatedShare == 0 || batch.size == 0 || random.nextDouble() >= shape.repeatedShare) {
+            return false;
+        }
+        if (IntStream.range(0, batch.size).anyMatch(event -> batch.inDoubt[event])) {
+            return false;
+        }
+        for (int event = 0; event < batch.size; event++) {
+            batch.resent[event] |= batch.counts(event);
+            batch.answer(event, Verdict.UNKNOWN, 0);
+        }
+        return true;
     }
 
     /** New events that all have one time. */
@@ -97,6 +114,9 @@ public final class Generator {
         }
         if (draw < shape.lateShare + shape.earlyShare + shape.strayShare) {
             return clockMs + (random.nextBoolean() ? futureMs + STRAY_MARGIN_MS : -latenessMs - STRAY_MARGIN_MS);
+        }
+        if (draw < unusualShare - shape.boundaryShare) {
+            return clockMs - latenessMs - random.nextLong(TOO_LATE_MARGIN_MS, STRAY_MARGIN_MS);
         }
         long sizeMs = settings.smallestS() * 1000;
         return (clockMs + sizeMs / 2) / sizeMs * sizeMs - random.nextInt(2);

@@ -27,6 +27,7 @@ public final class Population {
     private final Shape.Fields fields;
     private final int[] buckets;
     private final String prefix;
+    private final long seed;
     private final int meters;
     private final int decimals;
     private final int firstBucket;
@@ -35,6 +36,7 @@ public final class Population {
 
     public Population(Shape shape) {
         prefix = shape.prefix + "-";
+        seed = shape.seed;
         meters = shape.meters;
         fields = shape.fields;
         sources = IntStream.range(0, shape.sources)
@@ -45,7 +47,7 @@ public final class Population {
         lastBucket = shape.lastBucket;
         buckets = new int[shape.tenants];
         for (long number = 0; tenants.size() < shape.tenants; number++) {
-            String name = prefix + number;
+            String name = prefix + number + (fields == Shape.Fields.VARYING ? foreignEnding(number) : "");
             int bucket = Partitioner.bucket(name);
             if (bucket >= firstBucket && bucket <= lastBucket) {
                 buckets[tenants.size()] = bucket;
@@ -54,6 +56,18 @@ public final class Population {
             }
         }
         popularity = new ZipfTable(shape.tenants, shape.hugeShare);
+    }
+
+    private static String foreignEnding(long number) {
+        return switch ((int) (number % 40)) {
+            case 7 -> "-müller";
+            case 27 -> "-株式会社";
+            default -> "";
+        };
+    }
+
+    public long seed() {
+        return seed;
     }
 
     public int seriesCount() {

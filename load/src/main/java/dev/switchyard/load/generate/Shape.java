@@ -16,6 +16,8 @@ public final class Shape {
     double lateShare = 0.02;
     double earlyShare;
     double strayShare;
+    double tooLateShare;
+    double repeatedShare;
     double boundaryShare;
     long skewMs;
     int decimals;
@@ -28,7 +30,9 @@ public final class Shape {
         BARE,
         /** Four more fields in {@code data}, UUIDs and text ids, and any source. */
         REGULAR,
-        /** Likewise, but over HTTP each source has its own fields, order and spacing. */
+        /** Likewise, but over HTTP with other fields in another order. Nothing is tuned on it. */
+        REGULAR_HELD_OUT,
+        /** Over HTTP, a thousand spellings that follow from the seed, sizes up to kilobytes, and text beyond ASCII. */
         VARYING
     }
 
@@ -107,6 +111,18 @@ public final class Shape {
     /** Events far outside both limits, which the cluster must refuse. */
     public Shape stray(double share) {
         strayShare = share(share);
+        return this;
+    }
+
+    /** Events from up to two hours before the cluster's lateness, which it must refuse. */
+    public Shape tooLate(double share) {
+        tooLateShare = share(share);
+        return this;
+    }
+
+    /** Requests that are sent again whole, as by a sender that missed the reply. */
+    public Shape repeated(double share) {
+        repeatedShare = share(share);
         return this;
     }
 

@@ -21,7 +21,7 @@ final class BinaryEventWriter {
 
     BinaryEventWriter(NameTable.OfLoad names) {
         this.names = names;
-        decimals = names.population().decimals();
+        decimals = names.population.decimals();
     }
 
     /** The result is valid until the next call. */
@@ -29,9 +29,9 @@ final class BinaryEventWriter {
         out.truncate(0);
         for (int event = 0; event < batch.size; event++) {
             int number = batch.series[event];
-            int meters = names.population().meters();
-            int seriesEnd = put(names.meters(), number % meters, put(names.tenants(), number / meters, 0));
-            int end = put(names.sources(), names.population().source(number, batch.idHigh[event]), seriesEnd);
+            int meters = names.population.meters();
+            int seriesEnd = put(names.meters, number % meters, put(names.tenants, number / meters, 0));
+            int end = put(names.sources, names.population.source(number, batch.idHigh[event]), seriesEnd);
             head.begin(out, batch.timeMs[event] * 1_000_000).endSeries(out.size() + seriesEnd);
             head.endSource(out.putRaw(series, 0, end).size());
             EventFormat.writeId(out, batch.idHigh[event], batch.idLow[event]);

@@ -29,7 +29,9 @@ public final class ClientSender implements Sender {
 
     @Override
     public void send(Batch batch, Runnable done) throws InterruptedException {
-        client.send(writers.get().apply(batch)).thenAccept(result -> {
+        EventBatch events = writers.get().apply(batch);
+        batch.sentNs = System.nanoTime();
+        client.send(events).thenAccept(result -> {
             for (int i = 0; i < batch.size; i++) {
                 batch.answer(i, result.verdict(i), result.loggedAtS(i));
                 batch.inDoubt[i] = result.wasInDoubt(i);

@@ -4,6 +4,7 @@ import dev.switchyard.load.generate.Shape;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -24,10 +25,14 @@ record EventTemplate(byte[][] texts, Field[] fields) {
         SKU,
         RESOURCE,
         DURATION,
-        CACHED
+        CACHED,
+        TRACE,
+        NOTE,
+        ESCAPED_NOTE,
+        ESCAPED_TENANT
     }
 
-    private static final Pattern FIELD = Pattern.compile("<([A-Z]+)>");
+    private static final Pattern FIELD = Pattern.compile("<([A-Z_]+)>");
 
     private static final String BARE = "{'specversion':'1.0','id':'<ID>','subject':'<TENANT>','type':'<METER>',"
             + "'source':'<SOURCE>','time':'<TIME>Z','datacontenttype':'application/json',"
@@ -35,27 +40,22 @@ record EventTemplate(byte[][] texts, Field[] fields) {
     private static final String USUAL = "{'specversion':'1.0','id':'<ID>','source':'<SOURCE>','subject':'<TENANT>',"
             + "'type':'<METER>','time':'<TIME>Z','data':{'value':<VALUE>,'region':'<REGION>','sku':'<SKU>',"
             + "'resource':'vm-<RESOURCE>','ms':<DURATION>}}";
-    /** As other libraries write them: sorted keys, spaces, extensions, offsets, and more or fewer fields. */
-    private static final List<String> OTHERS = List.of(
-            "{'data':{'cached':<CACHED>,'region':'<REGION>','sku':'<SKU>','value':<VALUE>},'id':'<ID>',"
-                    + "'source':'<SOURCE>','specversion':'1.0','subject':'<TENANT>','time':'<TIME>Z','type':'<METER>'}",
-            "{'specversion': '1.0', 'id': '<ID>', 'source': '<SOURCE>', 'type': '<METER>', 'subject': '<TENANT>', "
-                    + "'time': '<TIME>000+00:00', 'data': {'value': '<VALUE>', 'region': '<REGION>'}}",
-            "{'id':'<ID>','time':'<TIME>Z','type':'<METER>','source':'<SOURCE>','specversion':'1.0',"
-                    + "'datacontenttype':'application/json','subject':'<TENANT>','partitionkey':'<TENANT>',"
-                    + "'data':{'sku':'<SKU>','labels':{'env':'prod','host':'h<RESOURCE>'},'value':<VALUE>}}",
-            "{'specversion':'1.0','type':'<METER>','source':'<SOURCE>','subject':'<TENANT>','id':'<ID>',"
-                    + "'time':'<TIME>Z','data':{'value':<VALUE>}}",
-            "{'specversion':'1.0','id':'<ID>','source':'<SOURCE>','subject':'<TENANT>','type':'<METER>',"
-                    + "'time':'<TIME>Z','data':{'region':'<REGION>','value':<VALUE>,'tags':['api','v2'],"
-                    + "'path':'\\/v2\\/vms\\/<RESOURCE>','ms':<DURATION>,'cached':<CACHED>,'note':null}}",
-            USUAL);
+    private static final String HELD_OUT = "{'id':'<ID>','time':'<TIME>000Z','type':'<METER>','source':'<SOURCE>',"
+            + "'data':{'zone':'<REGION>b','host':{'name':'h<RESOURCE>','spot':<CACHED>},'value':<VALUE>},"
+            + "'specversion':'1.0','subject':'<TENANT>'}";
+    private static final int PROGRAMS = 128;
 
-    static EventTemplate[] of(Shape.Fields fields) {
+    /** One template, or {@link Spellings#VARIANTS} in a row for each program. Their number is a power of two. */
+    static EventTemplate[] of(Shape.Fields fields, long seed) {
+        Random random = new Random(seed);
         Stream<String> texts = switch (fields) {
             case BARE -> Stream.of(BARE);
             case REGULAR -> Stream.of(USUAL);
-            case VARYING -> Stream.concat(Stream.of(USUAL), OTHERS.stream());
+            case REGULAR_HELD_OUT -> Stream.of(HELD_OUT);
+            case VARYING ->
+                Stream.generate(() -> new Spellings(random).templates())
+                        .limit(PROGRAMS)
+                        .flatMap(List::stream);
         };
         return texts.map(EventTemplate::parse).toArray(EventTemplate[]::new);
     }

@@ -7,7 +7,6 @@ import dev.switchyard.load.generate.Batch;
 import dev.switchyard.protocol.Verdict;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufInputStream;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -37,10 +36,11 @@ final class HttpConnection {
     private static final long TIMEOUT_MS = 6000;
     private static final long RETRY_MS = 100;
     private static final int MAX_REPLY_BYTES = 16 << 20;
+    private static final byte GZIP_MAGIC = 0x1F;
+    private static final ThreadLocal<ResultReader> RESULTS = ThreadLocal.withInitial(ResultReader::new);
 
     private final Shared shared;
     private final EventLoop loop;
-    private final ResultReader results = new ResultReader();
     private int node;
     private @Nullable ChannelFuture connection;
     private @Nullable Delivery delivery;
@@ -65,7 +65,8 @@ final class HttpConnection {
     void post(Batch batch, ByteBuf body, Runnable done) {
         loop.execute(() -> {
             delivery = new Delivery(batch, done);
-            attempt(body);
+            attempt(batch, body);
+            batch.sentNs = System.nanoTime();
         });
     }
 
@@ -79,7 +80,7 @@ final class HttpConnection {
                 .awaitUninterruptibly();
     }
 
-    private void attempt(ByteBuf body) {
+    private void attempt(Batch batch, ByteBuf body) {
         URI url = shared.endpoints().urls().get(node);
         FullHttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/events", body);
         request.headers()
@@ -87,9 +88,11 @@ final class HttpConnection {
                 .set(
                         HttpHeaderNames.AUTHORIZATION,
                         "Bearer " + shared.endpoints().token())
-                .set(HttpHeaderNames.CONTENT_TYPE, "application/cloudevents-batch+json")
+                .set(
+                        HttpHeaderNames.CONTENT_TYPE,
+                        batch.size == 1 ? "application/cloudevents+json" : "application/cloudevents-batch+json")
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
-        if (body.getByte(0) != '[') {
+        if (body.getByte(0) == GZIP_MAGIC) {
             request.headers().set(HttpHeaderNames.CONTENT_ENCODING, "gzip");
         }
         ChannelFuture used = connection != null ? connection : connect(url);
@@ -129,7 +132,7 @@ final class HttpConnection {
 
     private void replied(FullHttpResponse reply, Batch batch) throws IOException {
         int status = reply.status().code();
-        boolean hasResults = results.read(new ByteBufInputStream(reply.content().duplicate()), batch);
+        boolean hasResults = RESULTS.get().read(reply.content(), batch);
         endAttempt();
         if (!hasResults && status != 429 && status < 500) {
             shared.problems()
@@ -198,7 +201,7 @@ final class HttpConnection {
     private void retryAfter(long delayMs) {
         Runnable retry = () -> {
             if (delivery != null) {
-                attempt(shared.bodies().apply(delivery.batch()));
+                attempt(delivery.batch(), shared.bodies().apply(delivery.batch()));
             }
         };
         loop.schedule(retry, delayMs, TimeUnit.MILLISECONDS);

@@ -20,6 +20,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 
 /** Posts JSON over a fixed number of connections, spread over the nodes, each with one request at a time. */
@@ -66,17 +67,27 @@ public final class HttpSender implements Sender {
         if (ThreadLocalRandom.current().nextDouble() < gzippedShare) {
             json = gzip(json);
         }
-        return PooledByteBufAllocator.DEFAULT.directBuffer(json.length()).writeBytes(json.array(), 0, json.length());
+        return PooledByteBufAllocator.DEFAULT
+                .directBuffer(json.length())
+                .writeBytes(json.array(), json.offset(), json.length());
     }
 
     private static Bytes gzip(Bytes text) {
         ByteArrayOutputStream packed = new ByteArrayOutputStream();
-        try (OutputStream out = new GZIPOutputStream(packed)) {
-            out.write(text.array(), 0, text.length());
+        try (OutputStream out = new QuickGzip(packed)) {
+            out.write(text.array(), text.offset(), text.length());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return Bytes.of(packed.toByteArray());
+    }
+
+    /** The usual level would cost the generator more than the cluster pays for the events. */
+    private static final class QuickGzip extends GZIPOutputStream {
+        QuickGzip(OutputStream out) throws IOException {
+            super(out, 4096);
+            def.setLevel(Deflater.BEST_SPEED);
+        }
     }
 
     @Override

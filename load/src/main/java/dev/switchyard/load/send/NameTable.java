@@ -1,31 +1,66 @@
 package dev.switchyard.load.send;
 
-import dev.switchyard.load.generate.Population;
-import java.nio.charset.StandardCharsets;
-import java.util.List;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-/** Numbered ASCII names in one array. An array for each name would cost two cache misses an event. */
+import dev.switchyard.load.generate.Population;
+import dev.switchyard.load.generate.Shape;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/** Numbered names in one array, as UTF-8. An array for each name would cost two cache misses an event. */
 final class NameTable {
+    private static final Pattern NOT_ASCII = Pattern.compile("\\P{ASCII}");
+
     private final byte[] text;
     private final int[] ends;
 
-    /** All of a load's names. They need no escaping in JSON. */
-    record OfLoad(Population population, NameTable tenants, NameTable meters, NameTable sources) {
+    /** All of a load's text, which its threads share. Names need no escaping in JSON, though some senders escape them. */
+    static final class OfLoad {
+        final Population population;
+        final EventTemplate[] templates;
+        final NameTable tenants;
+        final NameTable escapedTenants;
+        final NameTable meters;
+        final NameTable sources;
+        final NameTable words;
+        final NameTable escapedWords;
+
         OfLoad(Population population) {
-            this(
-                    population,
-                    new NameTable(population.tenants()),
-                    new NameTable(population.meterNames()),
-                    new NameTable(population.sources()));
+            boolean varies = population.fields() == Shape.Fields.VARYING;
+            List<String> prose = varies ? Prose.words(population.seed()) : List.of();
+            this.population = population;
+            templates = EventTemplate.of(population.fields(), population.seed());
+            tenants = new NameTable(population.tenants());
+            escapedTenants = varies ? escaped(population.tenants()) : tenants;
+            meters = new NameTable(population.meterNames());
+            sources = new NameTable(population.sources());
+            words = new NameTable(prose);
+            escapedWords = escaped(prose);
         }
     }
 
     NameTable(List<String> names) {
-        text = String.join("", names).getBytes(StandardCharsets.US_ASCII);
+        text = String.join("", names).getBytes(UTF_8);
         ends = new int[names.size() + 1];
         for (int i = 0; i < names.size(); i++) {
-            ends[i + 1] = ends[i] + names.get(i).length();
+            ends[i + 1] = ends[i] + names.get(i).getBytes(UTF_8).length;
         }
+    }
+
+    /** As Python's JSON writer spells them. */
+    private static NameTable escaped(List<String> names) {
+        return new NameTable(names.stream()
+                .map(name -> NOT_ASCII.matcher(name).replaceAll(found -> escapes(found.group())))
+                .toList());
+    }
+
+    private static String escapes(String letter) {
+        StringBuilder replacement = new StringBuilder();
+        letter.chars()
+                .forEach(unit ->
+                        replacement.append("\\\\u").append(HexFormat.of().toHexDigits((char) unit)));
+        return replacement.toString();
     }
 
     int length(int number) {
@@ -34,7 +69,13 @@ final class NameTable {
 
     /** Returns where the name ends in the array. */
     int write(int number, byte[] out, int at) {
-        System.arraycopy(text, ends[number], out, at, length(number));
-        return at + length(number);
+        return write(number, number + 1, out, at);
+    }
+
+    /** Likewise for the names in {@code [from, to)}. */
+    int write(int from, int to, byte[] out, int at) {
+        int length = ends[to] - ends[from];
+        System.arraycopy(text, ends[from], out, at, length);
+        return at + length;
     }
 }

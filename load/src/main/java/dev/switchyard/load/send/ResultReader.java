@@ -2,26 +2,43 @@ package dev.switchyard.load.send;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.load.generate.Batch;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Verdict;
+import io.netty.buffer.ByteBuf;
 import java.io.IOException;
-import java.io.InputStream;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 
 /** Reads the reply to a post of the events that had no verdict. One thread uses it. */
 final class ResultReader {
-    private char[] lastTime = {};
-    private long lastTimeS;
+    private static final int KNOWN_RESULTS = 8;
+
+    /** A reply repeats a few results, so each spelling is parsed once, and afterwards only compared. */
+    private final List<Result> known = new ArrayList<>();
+
+    private byte[] text = {};
+    private int length;
+
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Result(byte[] spelling, Verdict verdict, long loggedAtS) {}
 
     /** Returns false if the reply holds no results, as a problem document does. */
-    boolean read(InputStream reply, Batch batch) throws IOException {
-        try (JsonParser parser = Json.MAPPER.createParser(reply)) {
+    boolean read(ByteBuf reply, Batch batch) throws IOException {
+        length = reply.readableBytes();
+        if (text.length < length) {
+            text = new byte[2 * length];
+        }
+        reply.getBytes(reply.readerIndex(), text, 0, length);
+        try (JsonParser parser = Json.MAPPER.createParser(text, 0, length)) {
             parser.nextToken();
             for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
                 if (parser.nextToken() == JsonToken.START_ARRAY && field.equals("results")) {
-                    readResults(parser, batch);
+                    readResults((int) parser.currentLocation().getByteOffset(), batch);
                     return true;
                 }
                 parser.skipChildren();
@@ -30,31 +47,53 @@ final class ResultReader {
         }
     }
 
-    private void readResults(JsonParser parser, Batch batch) throws IOException {
+    private void readResults(int start, Batch batch) throws IOException {
+        int at = start;
         for (int event = 0; event < batch.size; event++) {
             if (batch.verdict(event) == Verdict.UNKNOWN) {
-                if (parser.nextToken() != JsonToken.START_OBJECT) {
-                    throw new IOException("the reply has fewer results than the request had events");
+                while (at < length && (text[at] == ',' || Character.isWhitespace(text[at]))) {
+                    at++;
                 }
-                readResult(parser, batch, event);
+                Result result = resultAt(at);
+                batch.answer(event, result.verdict(), result.loggedAtS());
+                at += result.spelling().length;
             }
         }
     }
 
-    private void readResult(JsonParser parser, Batch batch, int event) throws IOException {
-        String status = "";
-        String reason = "";
-        long loggedAtS = 0;
-        for (String field = parser.nextFieldName(); field != null; field = parser.nextFieldName()) {
-            parser.nextToken();
-            switch (field) {
-                case "status" -> status = parser.getText();
-                case "reason" -> reason = parser.getText();
-                case "logged_at" -> loggedAtS = timeS(parser);
-                default -> parser.skipChildren();
+    private Result resultAt(int at) throws IOException {
+        for (int i = 0; i < known.size(); i++) {
+            Result result = known.get(i);
+            byte[] spelling = result.spelling();
+            if (Arrays.equals(text, at, Math.min(length, at + spelling.length), spelling, 0, spelling.length)) {
+                if (i > 0) {
+                    Collections.swap(known, i, i - 1);
+                }
+                return result;
             }
         }
-        batch.answer(event, verdict(status, reason), loggedAtS);
+        if (known.size() == KNOWN_RESULTS) {
+            known.remove(KNOWN_RESULTS - 1);
+        }
+        known.add(0, parse(at));
+        return known.get(0);
+    }
+
+    private Result parse(int at) throws IOException {
+        if (at == length || text[at] != '{') {
+            throw new IOException("the reply has fewer results than the request had events");
+        }
+        try (JsonParser parser = Json.MAPPER.createParser(text, at, length - at)) {
+            JsonNode result = parser.readValueAsTree();
+            JsonNode loggedAt = result.path("logged_at");
+            return new Result(
+                    Arrays.copyOfRange(
+                            text, at, at + (int) parser.currentLocation().getByteOffset()),
+                    verdict(
+                            result.path("status").asText(),
+                            result.path("reason").asText()),
+                    loggedAt.isTextual() ? Instant.parse(loggedAt.asText()).getEpochSecond() : 0);
+        }
     }
 
     private static Verdict verdict(String status, String reason) {
@@ -66,16 +105,5 @@ final class ResultReader {
             case "too_early" -> Verdict.TOO_EARLY;
             default -> Verdict.INVALID;
         };
-    }
-
-    private long timeS(JsonParser parser) throws IOException {
-        char[] text = parser.getTextCharacters();
-        int from = parser.getTextOffset();
-        int to = from + parser.getTextLength();
-        if (!Arrays.equals(text, from, to, lastTime, 0, lastTime.length)) {
-            lastTimeS = Instant.parse(parser.getText()).getEpochSecond();
-            lastTime = Arrays.copyOfRange(text, from, to);
-        }
-        return lastTimeS;
     }
 }

@@ -9,8 +9,11 @@ import java.util.Map;
 
 /** What one window must hold, from what was sent for it. */
 final class Tally {
+    private static final int SERIES_A_LIST = 1024;
+
     private final int seriesCount;
-    private final LateEvents late = new LateEvents();
+    /** By range of series, so that checking one tenant does not visit them all. */
+    private final LateEvents[] late;
     /** Count and units of each series, of the events that every read still to be checked includes. */
     private long[] certain = {};
     /** Such reads include every event logged before this. */
@@ -38,6 +41,8 @@ final class Tally {
     Tally(int seriesCount, long closesAtS) {
         this.seriesCount = seriesCount;
         includedBeforeS = closesAtS;
+        late = new LateEvents[seriesCount / SERIES_A_LIST + 1];
+        Arrays.setAll(late, list -> new LateEvents());
     }
 
     void add(int series, long units, long earliestS, long latestS) {
@@ -48,7 +53,7 @@ final class Tally {
         if (latestS < includedBeforeS) {
             addTo(certain, series, units);
         } else {
-            late.add(series, units, earliestS, latestS);
+            late[series / SERIES_A_LIST].add(series, units, earliestS, latestS);
         }
     }
 
@@ -77,7 +82,7 @@ final class Tally {
     void include(long beforeS) {
         if (beforeS > includedBeforeS) {
             includedBeforeS = beforeS;
-            late.visit((series, units, earliestS, latestS) -> {
+            visitLate(0, seriesCount, (series, units, earliestS, latestS) -> {
                 if (latestS < beforeS) {
                     addTo(certain, series, units);
                 }
@@ -92,7 +97,7 @@ final class Tally {
                 : Arrays.copyOfRange(certain, 2 * fromSeries, 2 * toSeries);
         Map<Integer, Slack> slack = new HashMap<>();
         long includedS = sealed ? LateEvents.PERHAPS_NEVER : asOfS;
-        late.visit((series, units, earliestS, latestS) -> {
+        visitLate(fromSeries, toSeries, (series, units, earliestS, latestS) -> {
             if (series >= fromSeries && series < toSeries) {
                 if (latestS < includedS) {
                     addTo(totals, series - fromSeries, units);
@@ -105,6 +110,12 @@ final class Tally {
             return true;
         });
         return new Expected(totals, slack);
+    }
+
+    private void visitLate(int fromSeries, int toSeries, LateEvents.Visitor visitor) {
+        for (int list = fromSeries / SERIES_A_LIST; list * SERIES_A_LIST < toSeries; list++) {
+            late[list].visit(visitor);
+        }
     }
 
     boolean isEmpty() {

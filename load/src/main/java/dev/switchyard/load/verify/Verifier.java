@@ -15,9 +15,9 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,10 +38,9 @@ public final class Verifier {
     private final Map<Window, WindowAudit> windows = new HashMap<>();
     private final Set<Window> forgotten = new HashSet<>();
     private final Map<Long, Map<String, Long>> forgottenEventsByOwner = new TreeMap<>();
-    private final TreeSet<Long> unanswered = new TreeSet<>();
+    private final Tickets tickets = new Tickets();
     private final Queue<Check> waiting = new ArrayDeque<>();
-    private long batchesSent;
-    private long reachedS;
+    private volatile long reachedS;
     private long readsChecked;
 
     /** @param reachedS a log time that every partition had reached when the batch was sent */
@@ -55,10 +54,9 @@ public final class Verifier {
         verdicts = new VerdictAudit(rules, violations);
     }
 
-    /** Call it before a batch is sent. */
-    public synchronized Ticket sending() {
-        unanswered.add(batchesSent);
-        return new Ticket(batchesSent++, reachedS, clockMs.getAsLong());
+    /** Call it before a batch is sent. It never waits for a check. */
+    public Ticket sending() {
+        return new Ticket(tickets.issue(), reachedS, clockMs.getAsLong());
     }
 
     public synchronized void answered(Ticket ticket, Batch batch) {
@@ -73,7 +71,7 @@ public final class Verifier {
 
     /** The batch was not sent after all. */
     public synchronized void withdraw(Ticket ticket) {
-        unanswered.remove(ticket.number());
+        tickets.answer(ticket.number());
         runChecks();
     }
 
@@ -99,7 +97,7 @@ public final class Verifier {
     }
 
     public synchronized int unansweredBatches() {
-        return unanswered.size();
+        return tickets.unanswered();
     }
 
     /** Log time, as near as is known. */
@@ -176,8 +174,7 @@ public final class Verifier {
     }
 
     private void runChecks() {
-        long answeredBefore = unanswered.isEmpty() ? batchesSent : unanswered.first();
-        while (!waiting.isEmpty() && waiting.element().batchesBefore() <= answeredBefore) {
+        while (!waiting.isEmpty() && waiting.element().batchesBefore() <= tickets.answeredBefore()) {
             waiting.remove().action().run();
         }
     }
@@ -190,7 +187,7 @@ public final class Verifier {
         private Read(WindowAudit audit) {
             this.audit = audit;
             before = audit.seen;
-            audit.openReads++;
+            audit.openReadsFromS.add(WindowAudit.asOfS(before));
         }
 
         public boolean knowsOwners() {
@@ -205,10 +202,11 @@ public final class Verifier {
             }
         }
 
-        /** A sink for the rows of a range of series. The owners must be known. */
-        public Reading rows(int fromSeries, int toSeries) {
+        /** Makes sinks for the rows of a range of series, with no wait for a check. The owners must be known. */
+        public Supplier<Reading> sinks(int fromSeries, int toSeries) {
             synchronized (Verifier.this) {
-                return new Reading(audit.window, fromSeries, toSeries, audit.ownersByBucket(), rules, violations);
+                List<String> owners = audit.ownersByBucket();
+                return () -> new Reading(audit.window, fromSeries, toSeries, owners, rules, violations);
             }
         }
 
@@ -225,7 +223,7 @@ public final class Verifier {
                 }
                 reachedS = Math.max(reachedS, WindowAudit.asOfS(state));
                 CompletableFuture<Void> checked = new CompletableFuture<>();
-                waiting.add(new Check(batchesSent, () -> {
+                waiting.add(new Check(tickets.issued(), () -> {
                     audit.check(state, rows);
                     readsChecked++;
                     end();
@@ -239,11 +237,10 @@ public final class Verifier {
         /** Call it only for a read that got no reply. */
         public void end() {
             synchronized (Verifier.this) {
-                if (--audit.openReads > 0) {
-                    return;
-                }
-                audit.tally.include(WindowAudit.asOfS(audit.seen));
-                if (audit.checked.sealed()) {
+                audit.openReadsFromS.remove(WindowAudit.asOfS(before));
+                Long oldestS = audit.openReadsFromS.peek();
+                audit.tally.include(oldestS != null ? oldestS : WindowAudit.asOfS(audit.seen));
+                if (oldestS == null && audit.checked.sealed()) {
                     windows.remove(audit.window);
                     forgotten.add(audit.window);
                     addEvents(forgottenEventsByOwner, audit.window.sizeS(), audit.eventsByOwner);

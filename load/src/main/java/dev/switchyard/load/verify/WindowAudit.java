@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /** One window: what it must hold, and what readers have been told of it. The verifier's lock guards it. */
 final class WindowAudit {
@@ -25,8 +27,8 @@ final class WindowAudit {
     WindowState checked = UNSEEN;
 
     Map<String, Long> eventsByOwner = Map.of();
-    /** Reads that have begun and are not checked yet. */
-    int openReads;
+    /** For each read that has begun and is not checked yet, the {@code as_of} that had been seen by then. */
+    final Queue<Long> openReadsFromS = new PriorityQueue<>();
 
     private final Rules rules;
     private final Violations violations;

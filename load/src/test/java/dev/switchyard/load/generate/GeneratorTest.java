@@ -65,6 +65,20 @@ class GeneratorTest {
     }
 
     @Test
+    void aRepeatedRequestResendsWhatCountedAndOffersTheRestAnew() {
+        Shape shape = new Shape().repeated(1);
+        Generator generator = new Generator(shape, new Population(shape), SETTINGS, 0);
+        Batch batch = generator.at(NOW_MS, 2);
+        batch.answer(0, Verdict.ACCEPTED, NOW_MS / 1000);
+        batch.answer(1, Verdict.TOO_LATE, 0);
+
+        assertThat(generator.repeats(batch)).isTrue();
+
+        assertThat(batch.resent).containsExactly(true, false);
+        assertThat(List.of(batch.verdict(0), batch.verdict(1))).containsOnly(Verdict.UNKNOWN);
+    }
+
+    @Test
     void partsShareNoTenant() {
         Population first = new Population(new Shape().tenants(500).meters(1).part(1, 3));
         Population second = new Population(new Shape().tenants(500).meters(1).part(2, 3));

@@ -12,20 +12,24 @@ import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CloudEventWriterTest {
     private static final Instant TIME = Instant.parse("2027-01-04T10:05:00.007Z");
 
     @ParameterizedTest
-    @EnumSource(names = {"REGULAR", "VARYING"})
-    void realisticEventsHaveManySourcesBothKindsOfIdAndTheirOwnAmounts(Shape.Fields fields) {
+    @CsvSource({"REGULAR, 240, 275", "REGULAR_HELD_OUT, 240, 275", "VARYING, 400, 550"})
+    void realisticEventsHaveManySourcesBothKindsOfIdAndTheirOwnAmounts(
+            Shape.Fields fields, int leastBytes, int mostBytes) {
         Shape shape = new Shape().decimals(3).fields(fields).sources(4000);
         Population population = new Population(shape);
         Batch batch = new Generator(shape, population, Settings.of(List.of(60L), 900, 300, 2, 1), 0)
@@ -34,7 +38,7 @@ class CloudEventWriterTest {
         Bytes json = new CloudEventWriter(new NameTable.OfLoad(population)).write(batch);
 
         JsonNode events = Json.decode(json, JsonNode.class);
-        assertThat(json.length() / 1000).isBetween(240, 275);
+        assertThat(json.length() / 1000).isBetween(leastBytes, mostBytes);
         assertThat(Set.copyOf(events.findValuesAsText("source"))).hasSizeGreaterThan(800);
         assertThat(events.findValuesAsText("id"))
                 .doesNotHaveDuplicates()
@@ -44,6 +48,28 @@ class CloudEventWriterTest {
             assertThat(new BigDecimal(events.get(i).at("/data/value").asText()))
                     .isEqualByComparingTo(BigDecimal.valueOf(batch.units[i], 3));
         }
+    }
+
+    @Test
+    void varyingEventsDifferInOrderSizeAndSpellingButNameTheirTenants() {
+        Shape shape = new Shape().fields(Shape.Fields.VARYING).sources(4000);
+        Population population = new Population(shape);
+        Batch batch = new Generator(shape, population, Settings.of(List.of(60L), 900, 300, 2, 1), 0)
+                .at(TIME.toEpochMilli(), 2000);
+
+        Bytes json = new CloudEventWriter(new NameTable.OfLoad(population)).write(batch);
+
+        JsonNode events = Json.decode(json, JsonNode.class);
+        assertThat(new String(json.copy(), StandardCharsets.UTF_8)).contains("-müller", "-m\\u00fcller", "🙂");
+        assertThat(events.findValues("value")).anyMatch(JsonNode::isTextual).anyMatch(JsonNode::isNumber);
+        assertThat(events.findValuesAsText("note")).anyMatch(note -> note.length() > 2000);
+        Set<List<String>> orders = new HashSet<>();
+        for (int i = 0; i < batch.size; i++) {
+            orders.add(
+                    events.get(i).properties().stream().map(Map.Entry::getKey).toList());
+            assertThat(events.get(i).get("subject").asText()).isEqualTo(population.tenant(batch.series[i]));
+        }
+        assertThat(orders).hasSizeGreaterThan(200);
     }
 
     @Test

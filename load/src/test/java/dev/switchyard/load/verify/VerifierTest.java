@@ -140,7 +140,7 @@ class VerifierTest {
         accept(OLD, 100);
         Verifier.Read slow = begin();
         read(2, 16, row(OLD, 1, "1"));
-        slow.replied(state(1, 14), slow.rows(0, 2));
+        slow.replied(state(1, 14), slow.sinks(0, 2).get());
         assertThat(verifier.violations().first()).isEmpty();
     }
 
@@ -186,7 +186,8 @@ class VerifierTest {
     void pendingAfterFinalIsCaught() {
         read(1, 12);
         Verifier.Read read = begin();
-        read.replied(new WindowState("pending", 0, false, null), read.rows(0, 2));
+        read.replied(
+                new WindowState("pending", 0, false, null), read.sinks(0, 2).get());
         assertCaught("after another gave");
     }
 
@@ -288,7 +289,7 @@ class VerifierTest {
 
     private CompletableFuture<Void> read(long version, long asOfSecond, Row... rows) {
         Verifier.Read read = begin();
-        Reading reading = read.rows(0, 2);
+        Reading reading = read.sinks(0, 2).get();
         List.of(rows).forEach(reading);
         return read.replied(state(version, asOfSecond), reading);
     }
