@@ -8,6 +8,8 @@ import dev.switchyard.routing.LogQueue.Flight;
 import dev.switchyard.transport.Failures;
 import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.TaskLoop;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -41,8 +43,9 @@ public final class EventRouter implements AutoCloseable {
     private volatile Partitioner partitioner;
 
     private BooleanSupplier senderWaits = () -> false;
-    /** Rounds of any other beat stop. */
-    private @Nullable RoundBeat beat;
+    private final RoundBeat beat = new RoundBeat(Runtime.getRuntime().availableProcessors());
+    /** Whether a round is set for the next beat. There is one for as long as any event is held. */
+    private boolean beating;
 
     private int smallerLayoutsInARow;
     private boolean closed;
@@ -159,17 +162,32 @@ public final class EventRouter implements AutoCloseable {
         for (int share = 0; share < split.shares(); share++) {
             queues.get(split.partition(share)).intake.add(split, share, nowMs);
         }
-        if (wasIdle) {
-            RoundBeat fresh = new RoundBeat();
-            beat = fresh;
-            loop.execute(TaskLoop.guarded(() -> round(fresh)));
+        if (beat.arrived(wasIdle)) {
+            loop.execute(TaskLoop.guarded(this::round));
+        }
+        if (!beating) {
+            awaitBeat(0);
         }
     }
 
-    private void round(RoundBeat own) {
-        if (!goesOn(own)) {
-            return;
+    private synchronized void awaitBeat(long afterMs) {
+        beating = heldBytes.get() > 0;
+        if (beating) {
+            long wallUs = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+            long waitUs = beat.nextMs(wallUs / 1000 + afterMs) * 1000 - wallUs;
+            loop.schedule(TaskLoop.guarded(this::onBeat), waitUs, TimeUnit.MICROSECONDS);
         }
+    }
+
+    private void onBeat() {
+        try {
+            round();
+        } finally {
+            awaitBeat(1); // A timer may fire a little early by the wall clock.
+        }
+    }
+
+    private void round() {
         int nodes = 0;
         int runs = 0;
         try {
@@ -181,17 +199,16 @@ public final class EventRouter implements AutoCloseable {
         } catch (RuntimeException bug) {
             giveUpOnAll(); // Nobody waits for ever.
             throw bug;
-        } finally {
-            long waitMs = own.waitMs(System.currentTimeMillis(), nodes, runs);
-            loop.schedule(TaskLoop.guarded(() -> round(own)), waitMs, TimeUnit.MILLISECONDS);
+        }
+        if (nodes > 0) {
+            synchronized (this) {
+                beat.called(nodes, runs);
+            }
         }
     }
 
-    private synchronized boolean goesOn(RoundBeat own) {
-        return own == beat && heldBytes.get() > 0;
-    }
-
     private synchronized Map<String, List<Flight>> departures() {
+        beat.departed();
         long nowMs = Loops.nowMs();
         for (int gone = partitioner.logs(); gone < queues.size(); gone++) {
             queues.get(gone).withdrawAll().forEach(this::sortAgain);

@@ -1,36 +1,65 @@
 package dev.switchyard.routing;
 
 /**
- * When a router's next round is. Leaders cut their entries on a beat of the wall clock, so an event gains nothing by
- * arriving long before one. All routers therefore send just ahead of that beat, and their requests share a leader's wake-ups.
- * A clock that is wrong costs an ack at most one period.
+ * When a router's next round is. Busy routers all send on one beat of the wall clock, so a leader gets their events together
+ * and writes one entry for them. A clock that is wrong costs an ack at most one period.
  *
- * <p>A router begins a new beat whenever events come after it had none. Its senders may then be waiting for each answer
- * before they go on, so the first rounds follow one another quickly.
+ * <p>Waiting gains nothing if no more events can come meanwhile. That is so while none arrives before the last have their
+ * answers: the senders are few, or wait for those answers. A round then leaves as soon as they are all back.
  */
 final class RoundBeat {
-    private static final long PERIOD_MS = 25;
-    /** For the way to the leader, and its judging. */
+    /** Each divides the longest, so that routers of different periods still meet. */
+    private static final long[] PERIODS_MS = {10, 25, 50, 100};
+    /** A leader with a long period of its own cuts at its multiples. This is for the way there, and its judging. */
     private static final long LEAD_MS = 10;
 
-    // The period grows with the last round's cost, so that neither many nodes nor many logs can raise the rate of
-    // requests much above 1,000 a second.
-    private static final long MAX_PERIOD_MS = 100;
     private static final int RUNS_PER_MS = 10;
+    private static final int CALM_ROUNDS = 8;
 
-    /** A timer may fire a little early. */
-    private static final long LEAST_WAIT_MS = 2;
+    private final int quickest;
+    private long periodMs;
+    private int arrivals;
+    private int expected;
+    private int calmRounds = CALM_ROUNDS;
 
-    private long longestWaitMs = LEAST_WAIT_MS;
+    /** With few cores, the quickest beat would take too much of them. */
+    RoundBeat(int cores) {
+        quickest = cores < 4 ? 1 : 0;
+        periodMs = PERIODS_MS[quickest];
+    }
 
-    long waitMs(long wallMs, int nodes, int runs) {
-        long periodMs = PERIOD_MS;
-        while (periodMs < MAX_PERIOD_MS && periodMs < nodes + runs / RUNS_PER_MS) {
-            periodMs *= 2;
+    /**
+     * Notes a sender's events, and returns whether a round is due at once.
+     *
+     * @param wasIdle whether all earlier events have their answers
+     */
+    boolean arrived(boolean wasIdle) {
+        if (arrivals++ == 0 && !wasIdle) {
+            calmRounds = 0;
         }
-        long untilBeatMs = LEAST_WAIT_MS + Math.floorMod(-LEAD_MS - wallMs - LEAST_WAIT_MS, periodMs);
-        long waitMs = Math.min(untilBeatMs, longestWaitMs);
-        longestWaitMs = Math.min(2 * MAX_PERIOD_MS, 2 * longestWaitMs);
-        return waitMs;
+        return calmRounds >= CALM_ROUNDS && arrivals == Math.max(1, expected);
+    }
+
+    /** A round takes what has arrived. */
+    void departed() {
+        if (arrivals > 0) {
+            expected = arrivals;
+            arrivals = 0;
+            calmRounds = Math.min(CALM_ROUNDS, calmRounds + 1);
+        }
+    }
+
+    /** The period grows with a round's cost, so that neither many nodes nor many logs make over 1,000 requests a second. */
+    void called(int nodes, int runs) {
+        int choice = quickest;
+        while (choice + 1 < PERIODS_MS.length && PERIODS_MS[choice] < nodes + runs / RUNS_PER_MS) {
+            choice++;
+        }
+        periodMs = PERIODS_MS[choice];
+    }
+
+    /** The first beat after this time. */
+    long nextMs(long wallMs) {
+        return wallMs + periodMs - Math.floorMod(wallMs + LEAD_MS, periodMs);
     }
 }

@@ -8,8 +8,16 @@ package dev.switchyard.core.partition;
  *     file system's commits, and a request that spans them waits for one beat and not for the latest of several.
  */
 public record Cadence(long periodMs, long phaseMs) {
+    /** The period of the quickest routers. */
+    public static final long ROUND_MS = 10;
+
     public static Cadence of(long periodMs) {
         return new Cadence(periodMs, 0);
+    }
+
+    /** Whether there may be an entry for each round. The phase is then that of the routers. */
+    boolean followsRounds() {
+        return periodMs > 0 && periodMs <= ROUND_MS;
     }
 
     /** The first beat that is at least half a period later. */

@@ -125,7 +125,7 @@ public final class PartitionLeader {
                 }
                 // That the log has split is, like a verdict, true only once the batches before it are valid.
                 draft.await(verdicts, nowMs, reply);
-                timer.arrived(nowMs);
+                timer.arrived(nowMs, !inFlight.isEmpty());
             } catch (MalformedException e) {
                 reply.accept(Verdicts.of(Outcome.MALFORMED));
             }

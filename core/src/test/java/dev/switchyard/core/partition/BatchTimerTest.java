@@ -15,7 +15,7 @@ class BatchTimerTest {
     @Test
     void aSteadyStreamGetsOneEntryOnEachBeat() {
         for (long nowMs = 0; nowMs < 1000; nowMs++) {
-            timer.arrived(nowMs);
+            timer.arrived(nowMs, false);
             appendIfDue(nowMs);
         }
         assertThat(appendsMs.subList(1, appendsMs.size())).hasSize(19).allMatch(atMs -> atMs % 50 == 7);
@@ -24,7 +24,7 @@ class BatchTimerTest {
     @Test
     void anEventAfterAQuietSpellLeavesAtOnce() {
         timer.appended(100);
-        timer.arrived(300);
+        timer.arrived(300, false);
         assertThat(timer.dueMs(CADENCE)).isLessThan(300);
     }
 
@@ -33,7 +33,7 @@ class BatchTimerTest {
         long arrivesMs = 0;
         for (long nowMs = 0; nowMs < 1000; nowMs++) {
             if (nowMs >= arrivesMs) {
-                timer.arrived(arrivesMs);
+                timer.arrived(arrivesMs, false);
                 arrivesMs = appendIfDue(nowMs) ? nowMs + 5 : arrivesMs;
             }
         }
@@ -41,7 +41,7 @@ class BatchTimerTest {
 
         appendsMs.clear();
         for (long nowMs = 1000; nowMs < 2000; nowMs++) {
-            timer.arrived(nowMs);
+            timer.arrived(nowMs, false);
             appendIfDue(nowMs);
         }
         assertThat(appendsMs).hasSizeLessThan(25);

@@ -16,7 +16,7 @@ import java.util.concurrent.locks.LockSupport;
  * while many requests are under way it takes its turns at a steady pace, and serves together all that came meanwhile.
  */
 final class SenderLoop {
-    private static final long PACE_NS = TimeUnit.MILLISECONDS.toNanos(4);
+    private static final long PACE_NS = TimeUnit.MILLISECONDS.toNanos(1);
     /** Fewer senders may each be waiting for an answer before they go on, and would only be slowed. */
     private static final int PACED_FROM_REQUESTS = 16;
 

@@ -60,9 +60,10 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
      */
     private static final int LOOPS = Math.max(8, Math.min(16, CORES));
     /** An entry costs as much as a few thousand events, so a node's leaders share a budget of entries a second. */
-    private static final long ENTRIES_PER_S = Long.getLong("switchyard.entriesPerSecond", Math.min(200, 20L * CORES));
+    private static final long ENTRIES_PER_S =
+            Long.getLong("switchyard.entriesPerSecond", CORES < 4 ? 20L * CORES : Math.min(200, 25L * CORES));
 
-    private static final long LEAST_LINGER_MS = Long.getLong("switchyard.leastLingerMs", 50);
+    private static final long LEAST_LINGER_MS = Long.getLong("switchyard.leastLingerMs", Cadence.ROUND_MS);
     private static final long MOST_LINGER_MS = Long.getLong("switchyard.mostLingerMs", 125);
     private static final int LEADERS_FOR_TURNS = 16;
     private static final int TURNS = 4;
@@ -89,7 +90,12 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             WorkerWarmUp workerWarmUp,
             ParkingRoom parking) {
         Cadence cadence(int partition) {
-            long lingerMs = Math.max(LEAST_LINGER_MS, Math.min(MOST_LINGER_MS, leading.get() * 1000L / ENTRIES_PER_S));
+            long affordableMs = leading.get() * 1000L / ENTRIES_PER_S;
+            // Routers send on these beats.
+            long beatMs = affordableMs <= Cadence.ROUND_MS
+                    ? Cadence.ROUND_MS
+                    : affordableMs <= 25 ? 25 : Math.max(50, affordableMs);
+            long lingerMs = Math.max(LEAST_LINGER_MS, Math.min(MOST_LINGER_MS, beatMs));
             long turnMs = leading.get() < LEADERS_FOR_TURNS ? 0 : partition % TURNS * lingerMs / TURNS;
             return new Cadence(lingerMs, timeline.wallZeroMs() + turnMs);
         }

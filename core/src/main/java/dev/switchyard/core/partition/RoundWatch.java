@@ -1,0 +1,75 @@
+package dev.switchyard.core.partition;
+
+/**
+ * Sees when the runs of a round have all arrived. Routers send together, so a batch is whole once it has as many runs as the
+ * last ones had. It needs no wall clock.
+ *
+ * <p>Runs that keep arriving while an entry is on its way are a stream, which has no such end. They get one entry a period.
+ */
+final class RoundWatch {
+    /** So that a router which is late now and then does not hold up the next round. */
+    private static final int SPARE_ENTRIES = 3;
+
+    /** A run that comes this long after a round's first is taken to be of the next. */
+    private static final long LONGEST_ROUND_MS = Cadence.ROUND_MS * 7 / 10;
+
+    private record Round(long beganMs, int runs) {
+        static final Round NONE = new Round(Long.MIN_VALUE / 2, 0);
+
+        Round with(int more) {
+            return new Round(beganMs, runs + more);
+        }
+
+        boolean reaches(long atMs) {
+            return atMs - beganMs < LONGEST_ROUND_MS;
+        }
+    }
+
+    private Round round = Round.NONE;
+    private Round last = Round.NONE;
+    private int expectedRuns;
+
+    private boolean gathering;
+    private long gatheringSinceMs;
+    private boolean overlapped;
+    /** Each entry of a stream moves it on by a period. */
+    private long spentUntilMs = Long.MIN_VALUE / 2;
+
+    void arrived(long nowMs, boolean duringEntry) {
+        boolean allWereAnswered = !gathering && !duringEntry;
+        if (allWereAnswered || !round.reaches(nowMs)) {
+            expectedRuns = Math.max(round.runs, last.runs);
+            last = round;
+            round = new Round(nowMs, 0);
+        }
+        round = round.with(1);
+        if (!gathering) {
+            gathering = true;
+            gatheringSinceMs = nowMs;
+            overlapped = duringEntry;
+        }
+    }
+
+    long dueMs(long periodMs) {
+        long wholeMs = isShort() ? gatheringSinceMs + periodMs / 2 : Long.MIN_VALUE;
+        return Math.max(wholeMs, spentUntilMs - SPARE_ENTRIES * periodMs);
+    }
+
+    /** For a batch that left because it was due. */
+    void waited(long periodMs, long nowMs) {
+        if (overlapped) {
+            spentUntilMs = Math.max(spentUntilMs, nowMs) + periodMs;
+        }
+        if (isShort() && last.reaches(round.beganMs)) {
+            // It was only the end of the last round, which left too early.
+            round = last.with(round.runs);
+            last = Round.NONE;
+        }
+        gathering = false;
+        overlapped = false;
+    }
+
+    private boolean isShort() {
+        return gathering && round.runs < expectedRuns;
+    }
+}
