@@ -235,6 +235,7 @@ public final class Node implements AutoCloseable {
         watcher.every(1000, replyFiles::sweep);
         RowReads reads = keep(new RowReads(ledger, replyFiles, budget.account(MemoryBudget.Use.REPLIES)));
         HttpApi.Services services = new HttpApi.Services(
+                config.self().name(),
                 settings,
                 control,
                 ledger,

@@ -36,6 +36,7 @@ public final class HttpApi implements AutoCloseable {
 
     /** The parts of a node that the API speaks for. */
     public record Services(
+            String name,
             Settings settings,
             ClusterLink link,
             LedgerClient ledger,

@@ -68,6 +68,7 @@ final class FakeNode implements AutoCloseable {
         answer("hasBackfillsOf", true);
         judgeAs(false, Verdict.ACCEPTED);
         HttpApi.Services services = new HttpApi.Services(
+                "n1",
                 SETTINGS,
                 fake(ClusterLink.class),
                 fake(LedgerClient.class),
