@@ -41,8 +41,13 @@ final class EntryNodes {
         return nodes.get(turn);
     }
 
+    /** Its place among the cluster's addresses. */
+    int numberOf(ClusterApi node) {
+        return nodes.indexOf(node);
+    }
+
     synchronized void failed(ClusterApi node) {
-        int index = nodes.indexOf(node);
+        int index = numberOf(node);
         if (index >= 0) {
             restsUntilNs[index] = System.nanoTime() + REST_NS;
         }

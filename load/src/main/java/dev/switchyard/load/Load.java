@@ -96,7 +96,7 @@ public final class Load implements AutoCloseable {
         readers.add(thread("rows", () -> patrol.checkRows(plan.recheckEvery)));
         readers.add(thread("verifier", traffic::verify));
         if (plan.readsPerS > 0) {
-            readers.add(thread("reads", () -> patrol.sampleTenants(plan.readsPerS, task -> thread("read", task::run))));
+            readers.add(thread("reads", () -> patrol.sampleTenants(plan.readsPerS)));
         }
         LongConsumer delays = delayMs -> stopwatches.forEach(stopwatch -> stopwatch.turnedFinal(delayMs));
         for (long sizeS : settings.windowsS()) {
@@ -168,6 +168,7 @@ public final class Load implements AutoCloseable {
         generators.forEach(Thread::interrupt);
         readers.forEach(Thread::interrupt);
         if (senderClosed.compareAndSet(false, true)) {
+            reader.close();
             sender.close();
             traffic.verifyAnswered();
         }

@@ -1,5 +1,6 @@
 package dev.switchyard.load;
 
+import dev.switchyard.load.generate.Pacer;
 import dev.switchyard.load.verify.Verifier;
 import dev.switchyard.load.verify.WindowProgress;
 import dev.switchyard.protocol.Settings;
@@ -7,16 +8,10 @@ import dev.switchyard.protocol.Window;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.SynchronousQueue;
-import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 
 /** Decides which windows to read, and when. Its loops run until their thread is interrupted. */
 final class Patrol {
-    private static final int MOST_READS_AT_ONCE = 256;
     private static final long ROUND_MS = 250;
     private static final long HEAD_START_MS = 500;
     private static final Duration LONG_POLL = Duration.ofSeconds(1);
@@ -83,41 +78,17 @@ final class Patrol {
         }
     }
 
-    /** Reads tenants at random moments, each on a thread that is free, so that a slow read does not put off the next. */
-    void sampleTenants(int perSecond, ThreadFactory threads) throws InterruptedException {
+    /** Reads tenants at random moments, however long earlier reads take. */
+    void sampleTenants(int perSecond) throws InterruptedException {
         SplittableRandom random = new SplittableRandom(perSecond);
-        ExecutorService pool = new ThreadPoolExecutor(
-                0,
-                MOST_READS_AT_ONCE,
-                1,
-                TimeUnit.MINUTES,
-                new SynchronousQueue<>(),
-                threads,
-                new ThreadPoolExecutor.CallerRunsPolicy());
-        try {
-            for (long dueNs = System.nanoTime();
-                    !Thread.interrupted();
-                    dueNs += random.nextLong(2_000_000_000L / perSecond)) {
-                TimeUnit.NANOSECONDS.sleep(dueNs - System.nanoTime());
-                SplittableRandom own = random.split();
-                List<WindowProgress> readable = closed().stream()
-                        .filter(window -> !window.seen().sealed())
-                        .toList();
-                if (!readable.isEmpty()) {
-                    pool.execute(() ->
-                            sample(readable.get(own.nextInt(readable.size())).window(), own));
-                }
+        for (long dueNs = System.nanoTime(); ; dueNs += random.nextLong(2_000_000_000L / perSecond)) {
+            Pacer.sleepUntil(dueNs);
+            List<WindowProgress> readable =
+                    closed().stream().filter(window -> !window.seen().sealed()).toList();
+            if (!readable.isEmpty()) {
+                reader.sampleTenant(
+                        readable.get(random.nextInt(readable.size())).window(), random);
             }
-        } finally {
-            pool.shutdownNow();
-        }
-    }
-
-    private void sample(Window window, SplittableRandom random) {
-        try {
-            reader.readTenant(window, random, Duration.ZERO);
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
         }
     }
 

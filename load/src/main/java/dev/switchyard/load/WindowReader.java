@@ -1,32 +1,44 @@
 package dev.switchyard.load;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
+import dev.switchyard.client.api.Row;
 import dev.switchyard.client.api.WindowState;
 import dev.switchyard.load.generate.Population;
+import dev.switchyard.load.send.TimedGets;
 import dev.switchyard.load.verify.Reading;
 import dev.switchyard.load.verify.Verifier;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Reads windows through several nodes in turn, and hands every reply to the verifier. Any thread may call it. */
-final class WindowReader {
+final class WindowReader implements AutoCloseable {
     private static final Duration SMALL_READ_TIMEOUT = Duration.ofSeconds(2);
     private static final long PAUSE_AFTER_FAILURE_MS = 50;
-    private static final int MAX_UNCHECKED_READS = 1000;
+    private static final int MAX_UNCHECKED_READS = 10_000;
 
     private final EntryNodes entries;
     /** Stays with a node that works, as a real client would, for the reads that time finality. */
     private final ClusterApi steady;
+
+    private final TimedGets gets;
+    /** Samples that have been answered. Checking them on the loop would add to the times of others. */
+    private final Queue<Runnable> sampled = new ConcurrentLinkedQueue<>();
 
     private final Semaphore unchecked = new Semaphore(MAX_UNCHECKED_READS);
     private final Population population;
@@ -38,6 +50,7 @@ final class WindowReader {
         this.population = population;
         this.verifier = verifier;
         this.stopwatches = stopwatches;
+        gets = new TimedGets(endpoints, SMALL_READ_TIMEOUT);
         entries = new EntryNodes(endpoints);
         steady = new ClusterApi(endpoints).withPatience(Duration.ZERO);
     }
@@ -48,15 +61,89 @@ final class WindowReader {
 
     /** Reads one tenant's rows. Returns whether the window is known to be final. */
     boolean readTenant(Window window, SplittableRandom random, Duration wait) throws InterruptedException {
-        int first = population.randomSeries(random) / population.meters() * population.meters();
-        Map<String, String> filter = Map.of("tenant", population.tenant(first));
-        return read(window, new Query(first, first + population.meters(), filter, wait, false));
+        return read(window, tenantOf(population.randomSeries(random), wait));
+    }
+
+    private Query tenantOf(int series, Duration wait) {
+        int first = series / population.meters() * population.meters();
+        return new Query(first, first + population.meters(), Map.of("tenant", population.tenant(first)), wait, false);
     }
 
     /** Reads the owners again and all rows, and waits until they are checked, so that one copy is held at a time. */
     void readAll(Window window) throws InterruptedException {
-        read(window, new Query(0, population.seriesCount(), population.rowFilter(), Duration.ZERO, true));
+        int sliced = population.slicedSeries();
+        for (int series = 0; series < sliced; series += population.meters()) {
+            read(window, tenantOf(series, Duration.ZERO));
+        }
+        read(window, new Query(sliced, population.seriesCount(), population.rowFilter(), Duration.ZERO, true));
     }
+
+    /** Starts a read of one tenant's rows, unless the window's owners are not known yet. It waits for no reply. */
+    void sampleTenant(Window window, SplittableRandom random) throws InterruptedException {
+        checkSamples();
+        if (unchecked.availablePermits() < MAX_UNCHECKED_READS / 2) {
+            return;
+        }
+        Verifier.Read read = verifier.beginRead(window).orElse(null);
+        if (read != null && read.knowsOwners()) {
+            unchecked.acquire();
+            sample(window, tenantOf(population.randomSeries(random), Duration.ZERO), read);
+        } else if (read != null) {
+            read.end();
+        }
+    }
+
+    private void sample(Window window, Query query, Verifier.Read read) {
+        ClusterApi entry = entries.next();
+        String path = ClusterApi.path(window) + "?tenant=" + ClusterApi.escape(population.tenant(query.fromSeries()));
+        gets.get(entries.numberOf(entry), path)
+                .whenComplete((reply, failure) -> sampled.add(() -> {
+                    if (failure == null && reply.status() == 200) {
+                        check(reply, query, read);
+                    } else {
+                        abandon(read, entry, window + ": " + (failure != null ? failure : "status " + reply.status()));
+                    }
+                }));
+    }
+
+    private void check(TimedGets.Reply reply, Query query, Verifier.Read read) {
+        Sample sample = Json.decode(reply.body(), Sample.class);
+        WindowState state = new WindowState(sample.status(), sample.version(), sample.sealed(), sample.asOf());
+        Reading rows = read.sinks(query.fromSeries(), query.toSeries()).get();
+        if (sample.totals() != null) {
+            sample.totals().forEach(rows);
+        }
+        if (state.isFinal()) {
+            stopwatches.forEach(stopwatch -> stopwatch.read(false, reply.tookNs()));
+        }
+        read.replied(state, rows).thenRun(unchecked::release);
+    }
+
+    private void checkSamples() {
+        for (Runnable next = sampled.poll(); next != null; next = sampled.poll()) {
+            next.run();
+        }
+    }
+
+    private void abandon(Verifier.Read read, ClusterApi entry, String why) {
+        entries.failed(entry);
+        lastFailure = why;
+        read.end();
+        unchecked.release();
+    }
+
+    @Override
+    public void close() {
+        gets.close();
+    }
+
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    private record Sample(
+            String status,
+            long version,
+            boolean sealed,
+            @Nullable Instant asOf,
+            @Nullable List<Row> totals) {}
 
     private record Query(
             int fromSeries, int toSeries, Map<String, String> filter, Duration patience, boolean allRows) {}
@@ -77,12 +164,11 @@ final class WindowReader {
             if (read.knowsOwners()) {
                 return readRows(query.allRows() ? entry : quick, window, query, read);
             }
+            read.end();
+            unchecked.release();
         } catch (ApiException e) {
-            entries.failed(entry);
-            lastFailure = window + ": " + e.getMessage();
+            abandon(read, entry, window + ": " + e.getMessage());
         }
-        read.end();
-        unchecked.release();
         Thread.sleep(PAUSE_AFTER_FAILURE_MS);
         return false;
     }

@@ -78,7 +78,8 @@ public final class LoadCommand implements Subcommand {
     @Option(
             names = "--part",
             paramLabel = "K/N",
-            description = "This is copy K of N, each with its own range of buckets.")
+            description =
+                    "This is copy K of N, which share one distribution over --tenants. Give all the same --prefix and --rate.")
     private String part = "1/1";
 
     @Option(names = "--every", paramLabel = "TIME", description = "How often to print progress. Default: 10s.")
@@ -122,6 +123,9 @@ public final class LoadCommand implements Subcommand {
         Shape.require(part.matches("\\d{1,4}/\\d{1,4}"), "--part is K/N, such as 2/8");
         Shape.require(!every.isZero() && !duration.isZero(), "--for and --every cannot be 0");
         String[] numbers = part.split("/", -1);
+        Shape.require(
+                prefix != null || numbers[1].equals("1"),
+                "--part needs a --prefix, the same for every copy and new to the cluster");
         LoadPlan plan = new LoadPlan(shape.part(Integer.parseInt(numbers[0]), Integer.parseInt(numbers[1])));
         plan.beginWith(new Pacer.Steps(steps, stepTime));
         scales.forEach(plan::scale);

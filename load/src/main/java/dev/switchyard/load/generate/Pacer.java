@@ -54,12 +54,17 @@ public final class Pacer {
         boolean bursting = (startMs + elapsedMs) % 60_000 < BURST_S * 1000;
         elapsedNs += events * 1e9 / rate / (bursting ? burst : 1);
         long dueNs = startNs + (long) elapsedNs;
-        for (long leftNs = dueNs - System.nanoTime(); leftNs > 0; leftNs = dueNs - System.nanoTime()) {
-            LockSupport.parkNanos(leftNs);
+        sleepUntil(dueNs);
+        return dueNs;
+    }
+
+    /** Unlike {@link Thread#sleep}, it does not round to a millisecond. */
+    public static void sleepUntil(long dueNs) throws InterruptedException {
+        do {
+            LockSupport.parkNanos(dueNs - System.nanoTime());
             if (Thread.interrupted()) {
                 throw new InterruptedException();
             }
-        }
-        return dueNs;
+        } while (dueNs - System.nanoTime() > 0);
     }
 }

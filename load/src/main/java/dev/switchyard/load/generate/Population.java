@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The tenants and meters of a load. A series is one meter of one tenant, numbered tenant by tenant. */
 public final class Population {
@@ -32,6 +33,8 @@ public final class Population {
     private final int decimals;
     private final int firstBucket;
     private final int lastBucket;
+    private final int slicedSeries;
+    private final List<String> meterNames;
     private final ZipfTable popularity;
 
     public Population(Shape shape) {
@@ -43,23 +46,34 @@ public final class Population {
                 .mapToObj(number -> "edge-" + number)
                 .toList();
         decimals = shape.decimals;
-        firstBucket = shape.firstBucket;
-        lastBucket = shape.lastBucket;
-        buckets = new int[shape.tenants];
-        for (long number = 0; tenants.size() < shape.tenants; number++) {
-            String name = prefix + number + (fields == Shape.Fields.VARYING ? foreignEnding(number) : "");
-            int bucket = Partitioner.bucket(name);
-            if (bucket >= firstBucket && bucket <= lastBucket) {
-                buckets[tenants.size()] = bucket;
-                ranks.put(name, tenants.size());
-                tenants.add(name);
-            }
+        firstBucket = (shape.part - 1) * Partitioner.BUCKETS / shape.parts;
+        lastBucket = shape.part * Partitioner.BUCKETS / shape.parts - 1;
+        int[] allBuckets = IntStream.range(0, shape.tenants)
+                .map(rank -> Partitioner.bucket(name(rank)))
+                .toArray();
+        Part part = Part.of(shape.part - 1, shape.parts, ZipfTable.shares(shape.tenants, shape.hugeShare), allBuckets);
+        Shape.require(!part.senders().isEmpty(), "there are too few tenants for so many parts");
+        for (Part.Sender sender : part.senders()) {
+            tenants.add(name(sender.rank()));
+            ranks.put(tenants.get(ranks.size()), ranks.size());
         }
-        popularity = new ZipfTable(shape.tenants, shape.hugeShare);
+        buckets = part.senders().stream()
+                .mapToInt(sender -> allBuckets[sender.rank()])
+                .toArray();
+        popularity = new ZipfTable(
+                part.senders().stream().mapToDouble(Part.Sender::share).toArray());
+        slicedSeries = part.slices() * meters;
+        meterNames = Stream.of("", "_" + shape.part)
+                .flatMap(ending -> METERS.stream().limit(meters).map(meter -> meter + ending))
+                .toList();
     }
 
-    private static String foreignEnding(long number) {
-        return switch ((int) (number % 40)) {
+    private String name(int rank) {
+        return prefix + rank + (fields == Shape.Fields.VARYING ? foreignEnding(rank) : "");
+    }
+
+    private static String foreignEnding(int rank) {
+        return switch (rank % 40) {
             case 7 -> "-müller";
             case 27 -> "-株式会社";
             default -> "";
@@ -72,6 +86,11 @@ public final class Population {
 
     public int seriesCount() {
         return buckets.length * meters;
+    }
+
+    /** The first so many series are of tenants that other parts send for too, each under meters of its own. */
+    public int slicedSeries() {
+        return slicedSeries;
     }
 
     public int meters() {
@@ -92,7 +111,12 @@ public final class Population {
     }
 
     public String meter(int series) {
-        return METERS.get(series % meters);
+        return meterNames.get(meterNumber(series));
+    }
+
+    /** Its place in {@link #meterNames}. */
+    public int meterNumber(int series) {
+        return series % meters + (series < slicedSeries ? meters : 0);
     }
 
     /** The number of an event's source. */
@@ -111,7 +135,7 @@ public final class Population {
     }
 
     public List<String> meterNames() {
-        return METERS.subList(0, meters);
+        return meterNames;
     }
 
     public Shape.Fields fields() {
@@ -125,14 +149,19 @@ public final class Population {
     /** Negative if the load has no such series. */
     public int series(String tenant, String meter) {
         Integer rank = ranks.get(tenant);
-        int index = METERS.indexOf(meter);
-        return rank == null || index < 0 || index >= meters ? -1 : rank * meters + index;
+        int number = meterNames.indexOf(meter);
+        if (rank == null || number < 0) {
+            return -1;
+        }
+        int series = rank * meters + number % meters;
+        return meterNumber(series) == number ? series : -1;
     }
 
     /** Whether no other load may send for this tenant. */
     public boolean claims(String tenant) {
-        if (ranks.containsKey(tenant)) {
-            return true;
+        Integer rank = ranks.get(tenant);
+        if (rank != null) {
+            return rank * meters >= slicedSeries;
         }
         int bucket = Partitioner.bucket(tenant);
         return tenant.startsWith(prefix)

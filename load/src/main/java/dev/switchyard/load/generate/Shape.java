@@ -9,8 +9,8 @@ public final class Shape {
     String prefix = "tenant";
     int tenants = 40_000;
     int meters = 4;
-    int firstBucket;
-    int lastBucket = Partitioner.BUCKETS - 1;
+    int part = 1;
+    int parts = 1;
     double hugeShare;
     double resentShare = 0.01;
     double lateShare = 0.02;
@@ -52,7 +52,7 @@ public final class Shape {
         return this;
     }
 
-    /** Tenants are named {@code PREFIX-N}. No other load may use the prefix in the same windows and buckets. */
+    /** Tenants are named {@code PREFIX-N}. No other load may use the prefix in the same windows. */
     public Shape prefix(String name) {
         require(
                 name.matches("[\\w.-]{1,64}"),
@@ -76,11 +76,13 @@ public final class Shape {
         return this;
     }
 
-    /** Keeps to the tenants in one of several equal ranges of buckets, numbered from 1. */
-    public Shape part(int part, int parts) {
-        require(part >= 1 && part <= parts && parts <= Partitioner.BUCKETS, "a part is K/N, with 1 <= K <= N <= 4096");
-        firstBucket = (part - 1) * Partitioner.BUCKETS / parts;
-        lastBucket = part * Partitioner.BUCKETS / parts - 1;
+    /** Sends one of several equal parts of the load, numbered from 1. All must have the same prefix and tenants. */
+    public Shape part(int number, int count) {
+        require(
+                number >= 1 && number <= count && count <= Partitioner.BUCKETS,
+                "a part is K/N, with 1 <= K <= N <= 4096");
+        part = number;
+        parts = count;
         return this;
     }
 

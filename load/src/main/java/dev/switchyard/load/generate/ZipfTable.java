@@ -10,9 +10,11 @@ final class ZipfTable {
     /** For each rank, the chance of keeping it (32 bits) and the rank to take otherwise: one cache line a draw. */
     private final long[] cells;
 
-    /** With a positive {@code firstShare}, rank 0 has that share and the others divide the rest. */
-    ZipfTable(int size, double firstShare) {
-        double[] heights = heights(size, firstShare);
+    /** The weights are some or all of {@link #shares}, at any scale. */
+    ZipfTable(double[] weights) {
+        int size = weights.length;
+        double mean = Arrays.stream(weights).sum() / size;
+        double[] heights = Arrays.stream(weights).map(weight -> weight / mean).toArray();
         cells = new long[size];
         Deque<Integer> under = new ArrayDeque<>();
         Deque<Integer> over = new ArrayDeque<>();
@@ -35,15 +37,15 @@ final class ZipfTable {
         return (randomBits & 0xFFFF_FFFFL) < (cell >>> 32) ? rank : (int) cell;
     }
 
-    /** The weights, scaled to a mean of 1. */
-    private static double[] heights(int size, double firstShare) {
+    /** With a positive {@code firstShare}, rank 0 has that share and the others divide the rest. */
+    static double[] shares(int size, double firstShare) {
         double[] weights =
                 IntStream.rangeClosed(1, size).mapToDouble(rank -> 1.0 / rank).toArray();
         if (firstShare > 0 && size > 1) {
             double rest = Arrays.stream(weights, 1, size).sum();
             Arrays.setAll(weights, rank -> rank == 0 ? firstShare : weights[rank] / rest * (1 - firstShare));
         }
-        double mean = Arrays.stream(weights).sum() / size;
-        return Arrays.stream(weights).map(weight -> weight / mean).toArray();
+        double sum = Arrays.stream(weights).sum();
+        return Arrays.stream(weights).map(weight -> weight / sum).toArray();
     }
 }

@@ -30,7 +30,8 @@ final class BinaryEventWriter {
         for (int event = 0; event < batch.size; event++) {
             int number = batch.series[event];
             int meters = names.population.meters();
-            int seriesEnd = put(names.meters, number % meters, put(names.tenants, number / meters, 0));
+            int seriesEnd =
+                    put(names.meters, names.population.meterNumber(number), put(names.tenants, number / meters, 0));
             int end = put(names.sources, names.population.source(number, batch.idHigh[event]), seriesEnd);
             head.begin(out, batch.timeMs[event] * 1_000_000).endSeries(out.size() + seriesEnd);
             head.endSource(out.putRaw(series, 0, end).size());

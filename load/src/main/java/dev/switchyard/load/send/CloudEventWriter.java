@@ -74,7 +74,7 @@ final class CloudEventWriter {
                 case NOTE -> at = Prose.write(names.words, low, out, at);
                 case ESCAPED_NOTE -> at = Prose.write(names.escapedWords, low, out, at);
                 case TRACE -> writeTrace(low);
-                case METER -> put(names.meters, series % population.meters());
+                case METER -> put(names.meters, population.meterNumber(series));
                 case TIME -> writeTime(batch.timeMs[event]);
                 case VALUE -> writeValue(batch.units[event]);
                 case REGION -> put(REGIONS, Details.region(source));

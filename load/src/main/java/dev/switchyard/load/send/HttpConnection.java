@@ -2,29 +2,19 @@ package dev.switchyard.load.send;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.load.generate.Batch;
 import dev.switchyard.protocol.Verdict;
-import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
-import java.net.URI;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -35,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class HttpConnection {
     private static final long TIMEOUT_MS = 6000;
     private static final long RETRY_MS = 100;
-    private static final int MAX_REPLY_BYTES = 16 << 20;
     private static final byte GZIP_MAGIC = 0x1F;
     private static final ThreadLocal<ResultReader> RESULTS = ThreadLocal.withInitial(ResultReader::new);
 
@@ -48,8 +37,7 @@ final class HttpConnection {
     private @Nullable Future<?> timeout;
 
     record Shared(
-            Endpoints endpoints,
-            @Nullable SslContext tls,
+            HttpDialer dialer,
             Function<Batch, ByteBuf> bodies,
             Consumer<HttpConnection> onIdle,
             Consumer<String> problems) {}
@@ -59,7 +47,7 @@ final class HttpConnection {
     HttpConnection(Shared shared, EventLoop loop, int number) {
         this.shared = shared;
         this.loop = loop;
-        node = number % shared.endpoints().urls().size();
+        node = number % shared.dialer().nodes();
     }
 
     void post(Batch batch, ByteBuf body, Runnable done) {
@@ -81,21 +69,13 @@ final class HttpConnection {
     }
 
     private void attempt(Batch batch, ByteBuf body) {
-        URI url = shared.endpoints().urls().get(node);
-        FullHttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, HttpMethod.POST, "/v1/events", body);
-        request.headers()
-                .set(HttpHeaderNames.HOST, url.getAuthority())
-                .set(
-                        HttpHeaderNames.AUTHORIZATION,
-                        "Bearer " + shared.endpoints().token())
-                .set(
-                        HttpHeaderNames.CONTENT_TYPE,
-                        batch.size == 1 ? "application/cloudevents+json" : "application/cloudevents-batch+json")
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+        FullHttpRequest request = shared.dialer().request(node, HttpMethod.POST, "/v1/events", body);
+        String type = batch.size == 1 ? "application/cloudevents+json" : "application/cloudevents-batch+json";
+        request.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
         if (body.getByte(0) == GZIP_MAGIC) {
             request.headers().set(HttpHeaderNames.CONTENT_ENCODING, "gzip");
         }
-        ChannelFuture used = connection != null ? connection : connect(url);
+        ChannelFuture used = connection != null ? connection : shared.dialer().connect(node, loop, new Replies());
         connection = used;
         timeout = loop.schedule(() -> failed(used.channel()), TIMEOUT_MS, TimeUnit.MILLISECONDS);
         used.addListener(connected -> {
@@ -106,28 +86,6 @@ final class HttpConnection {
                 failed(used.channel());
             }
         });
-    }
-
-    private ChannelFuture connect(URI url) {
-        SslContext tls = shared.tls();
-        int port = url.getPort() >= 0 ? url.getPort() : tls == null ? 80 : 443;
-        return new Bootstrap()
-                .group(loop)
-                .channel(NioSocketChannel.class)
-                .handler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        if (tls != null) {
-                            channel.pipeline().addLast(tls.newHandler(channel.alloc(), url.getHost(), port));
-                        }
-                        channel.pipeline()
-                                .addLast(
-                                        new HttpClientCodec(),
-                                        new HttpObjectAggregator(MAX_REPLY_BYTES),
-                                        new Replies());
-                    }
-                })
-                .connect(url.getHost(), port);
     }
 
     private void replied(FullHttpResponse reply, Batch batch) throws IOException {
@@ -165,7 +123,7 @@ final class HttpConnection {
 
     private void moveOn() {
         disconnect();
-        node = (node + 1) % shared.endpoints().urls().size();
+        node = (node + 1) % shared.dialer().nodes();
     }
 
     private void disconnect() {

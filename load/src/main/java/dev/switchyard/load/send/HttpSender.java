@@ -5,15 +5,12 @@ import dev.switchyard.load.generate.Batch;
 import dev.switchyard.load.generate.Population;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.transport.Network;
-import dev.switchyard.transport.Tls;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
-import io.netty.handler.ssl.SslContext;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -43,14 +40,9 @@ public final class HttpSender implements Sender {
         NameTable.OfLoad names = new NameTable.OfLoad(population);
         writers = ThreadLocal.withInitial(() -> new CloudEventWriter(names));
         idle = new LinkedBlockingQueue<>(connectionCount);
-        Path caFile = endpoints.caFile();
-        SslContext tls = caFile == null ? null : Tls.client(caFile);
-        if (tls == null
-                && endpoints.urls().stream().anyMatch(url -> url.getScheme().equalsIgnoreCase("https"))) {
-            throw new IllegalArgumentException("a load over https needs the cluster's CA file");
-        }
+        HttpDialer dialer = new HttpDialer(endpoints);
         network = new Network(threads);
-        HttpConnection.Shared shared = new HttpConnection.Shared(endpoints, tls, this::body, idle::add, problems);
+        HttpConnection.Shared shared = new HttpConnection.Shared(dialer, this::body, idle::add, problems);
         for (int i = 0; i < connectionCount; i++) {
             connections.add(new HttpConnection(shared, network.loops().next(), i));
         }

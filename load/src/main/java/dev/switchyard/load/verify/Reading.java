@@ -47,7 +47,10 @@ public final class Reading implements Consumer<Row> {
                 wrong(row, "was never sent");
             }
         } else if (series < fromSeries || series >= toSeries) {
-            wrong(row, "was not asked for");
+            // A sliced tenant may lie in this part's buckets, and has a read of its own.
+            if (series >= population.slicedSeries() || toSeries < population.seriesCount()) {
+                wrong(row, "was not asked for");
+            }
         } else if (row.bucket() != population.bucket(series)) {
             wrong(row, "belongs in bucket " + population.bucket(series));
         } else if (!row.owner().equals(owners.get(row.bucket()))) {

@@ -9,21 +9,26 @@ import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.function.BinaryOperator;
 
 /** One window: what it must hold, and what readers have been told of it. The verifier's lock guards it. */
 final class WindowAudit {
     private static final WindowState UNSEEN = new WindowState("pending", 0, false, null);
+    private static final Comparator<Piece> OLDEST_FIRST = Comparator.comparing(
+            Piece::state, Comparator.comparing(WindowState::sealed).thenComparingLong(WindowAudit::asOfS));
 
     final Window window;
     final Tally tally;
     /** The furthest state that any reply has shown. */
     WindowState seen = UNSEEN;
-    /** The state of the newest read of all rows that has been checked. */
+    /** The state in which, at least, every row has been checked. */
     WindowState checked = UNSEEN;
 
     Map<String, Long> eventsByOwner = Map.of();
@@ -33,8 +38,13 @@ final class WindowAudit {
     private final Rules rules;
     private final Violations violations;
     private final Map<Numbers, Long> digests = new HashMap<>();
+    /** By first series, the newest checked of the reads that together cover all rows. */
+    private final Map<Integer, Piece> pieces = new HashMap<>();
+
     private List<String> ownersByBucket = List.of();
     private long epoch;
+
+    private record Piece(WindowState state, Map<String, Long> eventsByOwner) {}
 
     private record Numbers(long version, int fromSeries, int toSeries) {}
 
@@ -113,10 +123,22 @@ final class WindowAudit {
                 }
             }
         }
-        if (rows.toSeries - rows.fromSeries == rules.population().seriesCount()) {
-            checked = state;
-            eventsByOwner = rows.eventsByOwner;
+        Population population = rules.population();
+        int sliced = population.slicedSeries();
+        if (rows.toSeries <= sliced || (rows.fromSeries == sliced && rows.toSeries == population.seriesCount())) {
+            pieces.merge(rows.fromSeries, new Piece(state, rows.eventsByOwner), BinaryOperator.maxBy(OLDEST_FIRST));
+            if (pieces.size() > sliced / population.meters()) {
+                joinPieces();
+            }
         }
+    }
+
+    private void joinPieces() {
+        checked = Collections.min(pieces.values(), OLDEST_FIRST).state();
+        eventsByOwner = new HashMap<>();
+        pieces.values()
+                .forEach(piece ->
+                        piece.eventsByOwner().forEach((owner, count) -> eventsByOwner.merge(owner, count, Long::sum)));
     }
 
     /** Whether a read in this state holds every event that has been accepted for the window. */

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -79,13 +81,25 @@ class GeneratorTest {
     }
 
     @Test
-    void partsShareNoTenant() {
-        Population first = new Population(new Shape().tenants(500).meters(1).part(1, 3));
-        Population second = new Population(new Shape().tenants(500).meters(1).part(2, 3));
-        assertThat(IntStream.range(0, 500).mapToObj(first::tenant))
-                .allMatch(first::claims)
-                .noneMatch(second::claims);
-        assertThat(second.rowFilter()).isEqualTo(Map.of("buckets", "1365-2729"));
+    void partsMakeOneZipfDistributionTogetherAndShareNoSeries() {
+        int parts = 20;
+        Map<String, Double> shares = new HashMap<>();
+        Set<String> series = new HashSet<>();
+        for (int part = 1; part <= parts; part++) {
+            Shape shape = new Shape().meters(1).part(part, parts);
+            Population population = new Population(shape);
+            for (int number : events(shape, part).series) {
+                shares.merge(population.tenant(number), 1.0 / parts / EVENTS, Double::sum);
+            }
+            assertThat(IntStream.range(0, population.seriesCount()))
+                    .allMatch(number -> series.add(population.tenant(number) + " " + population.meter(number)));
+        }
+        double harmonic =
+                IntStream.rangeClosed(1, 40_000).mapToDouble(rank -> 1.0 / rank).sum();
+        for (int rank : List.of(0, 1, 9)) {
+            assertThat(shares.get("tenant-" + rank)).isCloseTo(1 / harmonic / (rank + 1), withinPercentage(3));
+        }
+        assertThat(shares.get("tenant-99")).isCloseTo(0.01 / harmonic, withinPercentage(15));
     }
 
     private static Batch events(Shape shape, int stream) {
