@@ -30,7 +30,7 @@ class Sender {
                 .rate(number.applyAsInt("rate", 300_000))
                 .beginWith(new Pacer.Steps(
                         Collections.nCopies(number.applyAsInt("warm", 0), 200_000L), Duration.ofSeconds(1)))
-                .threads(number.applyAsInt("threads", 1))
+                .threads(number.applyAsInt("threads", 2))
                 .connections(number.applyAsInt("connections", 256))
                 .gzipped(number.applyAsInt("gzipped", 0) / 100.0)
                 .batch(batch, batch)

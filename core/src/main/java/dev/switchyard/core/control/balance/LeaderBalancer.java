@@ -184,7 +184,7 @@ public final class LeaderBalancer {
     private List<Handover> evening(String from) {
         int count = leaders.count(from);
         Strain giver = strain(from);
-        if (count <= fewest + 1 || (giver.slow() ? history.isNewToLeading(from, nowMs) : failingOver)) {
+        if (count <= fewest + 1 || (!giver.slow() && failingOver)) {
             return List.of();
         }
         // The loss of a node with several shares would swamp its followers.
@@ -196,8 +196,16 @@ public final class LeaderBalancer {
             boolean fits = (giver.slow() ? workload.cpuWith(node, 0) < MOST_CPU : after <= mostCpu)
                     || readTheSameCores(node, from)
                     || sharesAShortage(node, from);
-            return isReady(node) && (isSpared(node) ? cutsRestShort(node, from, after) : fits);
+            return isReadyFor(from, node) && (isSpared(node) ? cutsRestShort(node, from, after) : fits);
         });
+    }
+
+    /** Time would not mend a node that leads far more than its share, so its senders wait neither for it nor for other groups. */
+    private boolean isReadyFor(String from, String node) {
+        if (!strain(from).slow()) {
+            return isReady(node);
+        }
+        return leadsFarMore(from, node) ? canLead(node) : isReady(node) && !history.isNewToLeading(from, nowMs);
     }
 
     /** After a fault that slowed every node, all of them rest, for minutes. The one with the most logs cannot wait for that. */
@@ -256,16 +264,16 @@ public final class LeaderBalancer {
         leaders.apply(handover);
     }
 
-    /**
-     * Leading one group would slow a restarted node's catching up in the others. And its JVMs have yet to compile a
-     * leader's code, so a round at most doubles what it leads.
-     */
+    /** Leading one group would slow a restarted node's catching up in the others. */
     private boolean isReady(String node) {
+        return canLead(node) && census.allCurrent(roster, node, nowMs) && !census.isLoading(node, nowMs);
+    }
+
+    /** Its JVMs may have yet to compile a leader's code, so a round at most doubles what it leads. */
+    private boolean canLead(String node) {
         return taken.getOrDefault(node, 0) < Math.max(1, Math.min(step, leaders.kept(node)))
                 && given(node) == 0
                 && history.isSettled(node, nowMs)
-                && census.allCurrent(roster, node, nowMs)
-                && !census.isLoading(node, nowMs)
                 && census.workersLoaded(node, nowMs)
                 && !census.warmingUp(node, nowMs);
     }

@@ -1,7 +1,6 @@
 package dev.switchyard.core.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.control.cluster.Heartbeat.Strain;
 import dev.switchyard.core.worker.WorkerReport;
@@ -69,12 +68,9 @@ class CrowdedNodeTest {
         assertThat(rig.handovers).hasSizeBetween(2, 4);
     }
 
-    /** Expected to fail: see the README's known issues. */
     @Test
     void itSharesWithIdleNodesWithin20SecondsWhileItsSendersWait() {
         crowd(SLOW, IDLE);
-        rig.run(20);
-        assertThatThrownBy(this::assertShared).isInstanceOf(AssertionError.class);
         rig.run(20);
         assertShared();
     }
@@ -86,15 +82,11 @@ class CrowdedNodeTest {
         assertShared();
     }
 
-    /** Expected to fail: see the README's known issues. */
     @Test
     void itSharesWithNodesThatCatchUpInAnotherGroup() {
         crowd(SLOW, IDLE);
         rig.behindInLedger.addAll(List.of("n0", "n2"));
         rig.run(180);
-        assertThatThrownBy(this::assertShared).isInstanceOf(AssertionError.class);
-        rig.behindInLedger.clear();
-        rig.run(10);
         assertShared();
     }
 
