@@ -149,6 +149,9 @@ public final class Disk {
     public static void discard(Path folder) throws IOException {
         Path discarded = folder.resolveSibling("discarded");
         delete(discarded);
+        if (!exists(folder)) {
+            return;
+        }
         try {
             Files.move(folder, discarded);
             delete(discarded);

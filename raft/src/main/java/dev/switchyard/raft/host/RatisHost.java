@@ -172,7 +172,7 @@ public final class RatisHost implements ReplicaHost {
             throw new IOException(folder.path() + " belongs to " + identity.id().node() + ", not to " + context.node());
         }
         if (tombstone != null && (identity == null || tombstone.excludes(identity.id()))) {
-            folder.bury(tombstone);
+            folder.deleteReplica();
         } else if (identity != null) {
             folder.barEarlierReleases(identity);
             openLater(add(folder, identity));

@@ -58,6 +58,11 @@ public record ReplicaFolder(Path path, GroupId group) {
 
     public void bury(Report successors) throws IOException {
         Disk.writeRecord(path.resolve("tombstone"), successors);
+        deleteReplica();
+    }
+
+    /** Finishes a {@link #bury} that a crash may have cut short. It needs no room. */
+    public void deleteReplica() throws IOException {
         Files.deleteIfExists(path.resolve("identity"));
         Disk.sync(path);
         deleteData();

@@ -9,6 +9,7 @@ import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.message.Peers;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
+import dev.switchyard.testing.disk.Fault;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -97,6 +98,22 @@ class MoveTest {
             hosts.start("e");
             hosts.append(1, 100);
             hosts.assertAllHeldBy(BDE);
+        }
+    }
+
+    @Test
+    void aNodeThatHasGivenUpAReplicaStartsOnAFullDisk() throws IOException {
+        try (Hosts hosts = new Hosts(root).withFaultyDisks().found()) {
+            hosts.start("d");
+            hosts.append(1, 100);
+            move(hosts, ABD);
+            await("c leaves a tombstone", () -> hosts.host("c").replicas().isEmpty());
+            hosts.stop("c");
+            hosts.disk("c").plan(Fault.FULL, 0);
+
+            hosts.start("c");
+
+            assertThat(hosts.host("c").reports(hosts.group)).hasSize(1);
         }
     }
 
