@@ -36,6 +36,7 @@ final class EventFile implements Closeable {
     private final InputStream text;
     private final boolean isPipe;
     private final Consumer<String> notes;
+    private final NestedLines nested;
     private Lines lines;
     private Layout layout = Layout.UNKNOWN;
     /** Only one is tried, or each broken line could have the rest read again. */
@@ -54,6 +55,7 @@ final class EventFile implements Closeable {
     EventFile(InputStream source, @Nullable Path file, Consumer<String> notes) throws IOException {
         this.notes = notes;
         isPipe = file == null;
+        nested = new NestedLines(!isPipe);
         InputStream raw = new BufferedInputStream(source);
         raw.mark(GZIP_MARK.length);
         boolean zipped = Arrays.equals(raw.readNBytes(GZIP_MARK.length), GZIP_MARK);
@@ -91,6 +93,7 @@ final class EventFile implements Closeable {
             }
         } catch (IOException e) {
             String cause = Objects.toString(e.getMessage(), "it ends early");
+            nested.end(pieces);
             fail(pieces, nextLine, "the input cannot be read from here on: " + cause);
         }
         return pieces;
@@ -110,16 +113,21 @@ final class EventFile implements Closeable {
         if (!ended && lines.hasEnded() && unfinished != null) {
             pieces.add(unfinished);
         }
-        ended |= lines.hasEnded();
+        if (lines.hasEnded()) {
+            nested.end(pieces);
+            ended = true;
+        }
     }
 
     /** False if the line was left to be read again. */
     private boolean take(Line line, List<Piece> pieces) throws IOException {
         List<Piece> found = line.isTooLong() ? List.of(Piece.tooLong(line.number())) : split(line);
         boolean whole = found.isEmpty() || found.get(0).problem() == null;
-        boolean opens = line.opens();
+        boolean opens = line.opens() || (!whole && line.first() == '[' && JsonValues.isUnfinished(line.text()));
+        boolean isEvent = whole && opens;
+        nested.decideBy(line, isEvent, pieces);
         if (unfinished != null) {
-            if (!(whole && opens) && continuesDocument(line)) {
+            if (!isEvent && continuesDocument(line)) {
                 refuseDocument(pieces);
                 return true;
             }
@@ -128,7 +136,7 @@ final class EventFile implements Closeable {
         }
         if (whole || !opens) {
             layout = opens && !found.isEmpty() ? Layout.LINES : layout;
-            pieces.addAll(found);
+            nested.add(line, isEvent, found, pieces);
         } else if (document == null && mayBeginDocument(line)) {
             tryDocument(line);
             return false;
@@ -136,9 +144,10 @@ final class EventFile implements Closeable {
             refuseDocument(pieces);
         } else if (document != null && document.firstLine == line.number()) {
             unfinished = found.get(0);
+            nested.add(line, false, List.of(), pieces);
         } else {
             explainLinesOnly(line);
-            pieces.addAll(found);
+            nested.add(line, false, found, pieces);
         }
         return true;
     }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.async.ByteArrayFeeder;
 import com.fasterxml.jackson.core.io.JsonEOFException;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
@@ -52,6 +53,20 @@ final class JsonValues implements Closeable {
                 start.getLineNr() - 1L,
                 start.getByteOffset(),
                 parser.currentLocation().getByteOffset());
+    }
+
+    /** Whether all that is wrong with the text is that it stops. */
+    static boolean isUnfinished(Bytes text) throws IOException {
+        try (JsonParser parser = UTF_8_ONLY.createNonBlockingByteArrayParser()) {
+            ((ByteArrayFeeder) parser.getNonBlockingInputFeeder()).feedInput(text.array(), text.offset(), text.end());
+            JsonToken token;
+            do {
+                token = parser.nextToken();
+            } while (token != JsonToken.NOT_AVAILABLE);
+            return !parser.getParsingContext().inRoot();
+        } catch (JsonProcessingException e) {
+            return false;
+        }
     }
 
     /** How many line breaks have been read. */

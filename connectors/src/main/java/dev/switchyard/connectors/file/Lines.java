@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.SequenceInputStream;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Cuts a stream into lines in bounded memory. A line is given out only once its end has come. */
@@ -40,6 +41,25 @@ final class Lines {
         boolean opens() {
             int inside = firstAfter('[');
             return inside == '{' || (first() == '[' && (inside == ']' || inside < 0));
+        }
+
+        boolean followsValue() {
+            return ",}]".indexOf(first()) >= 0;
+        }
+
+        boolean awaitsValue() {
+            int at = text.end() - 1;
+            while (at > text.offset() && Character.isWhitespace(text.array()[at])) {
+                at--;
+            }
+            return ":[,".indexOf(text.array()[at]) >= 0;
+        }
+
+        /** Whether it can be a part of an event, and is not just a log's remark. */
+        boolean mayBeJson() {
+            return opens()
+                    || awaitsValue()
+                    || IntStream.range(text.offset(), text.end()).anyMatch(at -> text.array()[at] == '"');
         }
 
         /** With no indent, as an event on a line of its own does. */

@@ -97,6 +97,43 @@ class EventFileTest {
         assertThat(split("{\n\"id\":0}\n" + text)).singleElement().asString().matches("[3-9] not valid JSON.*");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'id':'outer','data':\n{'id':'nested'}\n}\n",
+                "{\n  'data':\n    {'id':'nested'}\n  ,'id':'outer'\n}\n",
+                "{'id':'outer','data':[\n{'id':'nested'},\n{'id':'nested'}\n]}\n"
+            })
+    void anEventInsideAnotherIsNotGivenOutWhereverTheFilesStartIsCut(String outer) throws IOException {
+        String text = outer.replace('\'', '"').repeat(3);
+        List<String> damaged = new ArrayList<>();
+        IntStream.range(1, outer.length()).forEach(cut -> damaged.add(text.substring(cut)));
+        IntStream.range(1, text.indexOf('\n'))
+                .forEach(cut -> damaged.add(text.substring(0, cut) + text.substring(text.indexOf('\n'))));
+
+        for (String each : damaged) {
+            try (EventFile file = open(trickle(each.getBytes(UTF_8)), NEVER_OPENED)) {
+                assertThat(read(file)).as(each).noneMatch(piece -> piece.matches("\\d+ \\{\"id\":\"nested\"}"));
+            }
+        }
+    }
+
+    @Test
+    void aPipeOfLinesDoesNotGiveOutWhatIsInsideAnEventOfManyLines() throws IOException {
+        String text = EVENT + "\n{\"data\":\n" + EVENT + "\n}\n" + EVENT;
+
+        List<String> pieces = read(new ByteArrayInputStream(text.getBytes(UTF_8)));
+
+        assertThat(pieces).hasSize(5).startsWith("1 " + EVENT).endsWith("5 " + EVENT);
+        assertThat(pieces.get(2)).startsWith("3 the line seems to be inside");
+    }
+
+    @Test
+    void anArrayOfManyLinesMayBeginWithWhatIsNoEvent() throws IOException {
+        assertThat(split("[null,\n" + EVENT + ",\n" + EVENT + "\n]"))
+                .containsExactly("1 null", "2 " + EVENT, "3 " + EVENT);
+    }
+
     @Test
     void anEmptyPageDoesNotDecideAPipesLayout() throws IOException {
         assertThat(split("[]\n[\n  {\n  }\n]\n[]\n")).containsExactly("3 {\n  }");

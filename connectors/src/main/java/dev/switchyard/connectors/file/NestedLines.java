@@ -1,0 +1,71 @@
+package dev.switchyard.connectors.file;
+
+import dev.switchyard.connectors.file.Lines.Line;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Among lines, keeps back one that is whole but may be a value inside a damaged event of many lines. Such a value is
+ * followed by a comma or a closing bracket, so the next line tells.
+ */
+final class NestedLines {
+    private boolean doubtsNext;
+    private boolean atStart = true;
+
+    private @Nullable Line doubted;
+    private boolean doubtedAtStart;
+    private List<Piece> held = List.of();
+
+    /** The problem of the line after the doubted one, if that did not decide. */
+    private final List<Piece> following = new ArrayList<>();
+
+    /** @param doubtsFirst false for a pipe, whose first line may be its last for a long time */
+    NestedLines(boolean doubtsFirst) {
+        doubtsNext = doubtsFirst;
+    }
+
+    /** Call it for each line that is not blank, before anything of that line is given out. */
+    void decideBy(Line next, boolean isEvent, List<Piece> pieces) {
+        if (doubted == null) {
+            return;
+        }
+        if (!following.isEmpty()) {
+            giveOut(isEvent, pieces);
+        } else if (doubtedAtStart && next.followsValue() && !next.awaitsValue()) {
+            // A file's second line may have lost its start. Then the third is an event again.
+            doubtedAtStart = false;
+        } else {
+            giveOut(!next.followsValue(), pieces);
+        }
+    }
+
+    /** Gives out what was found in the line, now or once the next has decided. */
+    void add(Line line, boolean isEvent, List<Piece> found, List<Piece> pieces) {
+        if (doubted != null) {
+            following.addAll(found);
+        } else if (isEvent && doubtsNext) {
+            doubted = line;
+            doubtedAtStart = atStart;
+            held = found;
+        } else {
+            pieces.addAll(found);
+        }
+        atStart = false;
+        doubtsNext = !isEvent && line.mayBeJson();
+    }
+
+    void end(List<Piece> pieces) {
+        giveOut(following.isEmpty(), pieces);
+    }
+
+    private void giveOut(boolean standsAlone, List<Piece> pieces) {
+        if (doubted != null) {
+            String problem = "the line seems to be inside an event of many lines, which is damaged";
+            pieces.addAll(standsAlone ? held : List.of(new Piece(doubted.number(), doubted.text(), problem)));
+            pieces.addAll(following);
+            following.clear();
+            doubted = null;
+        }
+    }
+}
