@@ -5,7 +5,6 @@ import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,10 +20,10 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
             FROM sizes, (SELECT ?::timestamptz AS earliest, ?::timestamptz AS expired) AS cluster
             WHERE window_s = ? AND %1$s < %2$s
             ON CONFLICT (window_s, since, reason) DO UPDATE SET until = excluded.until WHERE missed.until < excluded.until
-            RETURNING (SELECT sealed_before > '-infinity' FROM sizes WHERE window_s = missed.window_s)""";
+            """;
 
     /** A wider --window cannot bring these back, but would bring their adjustments. */
-    private static final String MISS_PRUNED = MISS.formatted("'-infinity'::timestamptz", "least(kept_from, expired)");
+    private static final String MISS_PRUNED = MISS.formatted("earliest", "least(kept_from, expired)");
 
     /** Sinks up to 0.4 moved {@code sealed_before} past windows that were held up. */
     private static final String MISS_UNSEALED = MISS.formatted("""
@@ -32,6 +31,14 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
                 SELECT min(window_start) FROM windows WHERE window_s = sizes.window_s AND NOT sealed AND window_start >= (
                     SELECT greatest(max(until), earliest, '-infinity') FROM missed
                     WHERE window_s = sizes.window_s AND reason = 'expired'))))""", "expired");
+
+    /** Sinks up to 0.4 began a span at -infinity, whether or not it could hold events. The view refuses only one that has a start. */
+    private static final String BOUND_OLDEST = """
+            WITH endless AS (
+                DELETE FROM missed WHERE window_s = ? AND since = '-infinity' AND reason = 'expired' RETURNING *)
+            INSERT INTO missed SELECT window_s, earliest, until FROM endless, (SELECT ?::timestamptz AS earliest) AS cluster
+            WHERE earliest < until
+            ON CONFLICT (window_s, since, reason) DO UPDATE SET until = excluded.until WHERE missed.until < excluded.until""";
 
     /** The restored cluster's totals are known to lack these, until the operator has seen to them and deleted them. */
     private static final String MISS_SUPERSEDED = """
@@ -160,14 +167,16 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
     /** It passes over incomplete windows, whose copies never seal: {@link #noteIncomplete} speaks for those. */
     private void noteExpired(long sizeS, long expiredS, Inheritance inheritance) {
         Instant expired = Instant.ofEpochSecond(expiredS);
-        Instant earliest = null;
+        Instant first = Instant.ofEpochSecond(inheritance.firstStartS(sizeS));
+        sql.update(BOUND_OLDEST, sizeS, first);
+        Instant earliest = first;
         boolean missed = false;
         for (Inheritance.Span span : inheritance.incomplete(sizeS)) {
             missed |= missUnsealed(sizeS, earliest, Instant.ofEpochSecond(Math.min(span.sinceS(), expiredS)));
             earliest = Instant.ofEpochSecond(span.untilS());
         }
         missed |= missUnsealed(sizeS, earliest, expired);
-        sql.query(MISS_PRUNED, null, expired, sizeS);
+        sql.update(MISS_PRUNED, first, expired, sizeS);
         if (missed) {
             LOG.warn(
                     "Windows of {} before {} expired before the sink had them sealed. The table missed lists them, and"
@@ -177,7 +186,7 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
         }
     }
 
-    private boolean missUnsealed(long sizeS, @Nullable Instant earliest, Instant until) {
-        return sql.query(MISS_UNSEALED, earliest, until, sizeS).contains("t");
+    private boolean missUnsealed(long sizeS, Instant earliest, Instant until) {
+        return sql.update(MISS_UNSEALED, earliest, until, sizeS) > 0;
     }
 }

@@ -15,6 +15,17 @@ record Inheritance(History history, Settings settings) {
     /** The windows that start in {@code [sinceS, untilS)}. */
     record Span(long sinceS, long untilS) {}
 
+    /** No earlier window can have had rows. A backup of release 0.3 does not say when its cluster was founded. */
+    long firstStartS(long sizeS) {
+        long foundedS = history.eras().stream().mapToLong(this::foundedS).min().orElseThrow();
+        return Window.containing(sizeS, Math.max(0, foundedS - settings.latenessS()))
+                .startS();
+    }
+
+    private long foundedS(Era era) {
+        return era.equals(history.newest()) ? history.foundedS() : era.foundedS();
+    }
+
     boolean isRestored(Window window) {
         return restoredBy(window) != null;
     }
@@ -39,7 +50,7 @@ record Inheritance(History history, Settings settings) {
     boolean wasOpenInTwoClusters(Window window) {
         List<Era> eras = history.eras();
         return eras.subList(1, eras.size()).stream().anyMatch(era -> {
-            long foundedS = era.equals(history.newest()) ? history.foundedS() : era.foundedS();
+            long foundedS = foundedS(era);
             return window.startS() < era.completeFromS() && foundedS != 0 && foundedS < settings.sealsAtS(window);
         });
     }

@@ -24,7 +24,7 @@ class PostgresExpiryTest {
     static final Children CHILDREN = new Children();
 
     @Test
-    void aCopyOfAnExpiredWindowIsMissedOnceARestatementHasPassedItOver() throws Exception {
+    void anExpiredWindowIsMissedIfItWasNeverCopiedOrARestatementHasPassedItOver() throws Exception {
         try (Postgres postgres = new Postgres(CHILDREN)) {
             Object[] sink = {"sink", "postgres", "--once", "--database", postgres.url()};
             Window large = Window.containing(4, Instant.now().getEpochSecond());
@@ -47,6 +47,13 @@ class PostgresExpiryTest {
             CLUSTER.done(sink);
             assertThat(postgres.sql(missed)).isEmpty();
 
+            CLUSTER.done("sink", "postgres", "--once", "--database", postgres.url(), "--schema", "afresh");
+            assertRefusesExpiredPast(postgres, time);
+            // As release 0.4 left it.
+            postgres.sql("UPDATE afresh.missed SET since = '-infinity'");
+            CLUSTER.done("sink", "postgres", "--once", "--database", postgres.url(), "--schema", "afresh");
+            assertRefusesExpiredPast(postgres, time);
+
             CLUSTER.done("restate", "--from", time, "--to", time.plusSeconds(4), "--with", "v2");
             CLUSTER.done(sink);
 
@@ -58,5 +65,14 @@ class PostgresExpiryTest {
                     .containsExactly("2 1", "4 10");
             assertThat(postgres.sql(missed)).containsExactly("2 unrestated");
         }
+    }
+
+    private static void assertRefusesExpiredPast(Postgres postgres, Instant time) {
+        String invoice = "SELECT sum FROM afresh.adjusted_totals WHERE window_s = %d AND window_start %s '%s'";
+        Instant beforeFounding = time.minusSeconds(3600);
+        assertThatThrownBy(() -> postgres.sql(invoice.formatted(2, ">=", beforeFounding)))
+                .hasMessageContainingAll("cannot be trusted", "as expired");
+        assertThat(postgres.sql(invoice.formatted(2, "<", beforeFounding))).isEmpty();
+        assertThat(postgres.sql(invoice.formatted(4, ">=", beforeFounding))).containsExactly("1");
     }
 }
