@@ -4,6 +4,7 @@ import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupParser;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.RestoreProgress;
+import dev.switchyard.core.control.Command;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Json;
@@ -104,6 +105,7 @@ final class Mover {
                         .withBody(new Bytes(file.bytes.array(), file.bytes.offset() + offset, length));
                 progress = Json.decode(insist(next), RestoreProgress.class);
             }
+            simulation.client.command(new Command.OpenRestored(), opened -> {});
             world.note("restored: " + progress);
         });
     }

@@ -221,6 +221,9 @@ final class Simulation {
         faults.heal();
         await("a backup", taken::isDone);
         Simulation next = successor(taken.join());
+        if (world.chance(0.5)) {
+            next.client.command(new Command.Reopen(), opened -> {});
+        }
         world.runFor(world.oneOf(List.of(0, 0, 3_000, 12_000)));
         stop();
         new Mover(next).restore(taken.join(), false);

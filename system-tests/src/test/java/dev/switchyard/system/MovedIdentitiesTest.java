@@ -1,7 +1,9 @@
 package dev.switchyard.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.protocol.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -32,6 +34,7 @@ class MovedIdentitiesTest {
         }
 
         try (TestCluster next = TestCluster.awaitingRestore(settings(2)).start()) {
+            assertThatThrownBy(() -> sendOnce(next, "first")).hasMessageContaining("503");
             byte[] whole = Files.readAllBytes(first);
             byte[] flipped = whole.clone();
             flipped[whole.length - 1000] ^= 1;
@@ -39,7 +42,9 @@ class MovedIdentitiesTest {
                 next.run("restore", Files.write(folder.resolve("damaged"), damaged), "--nothing-lost")
                         .exits(1);
             }
+            assertThatThrownBy(() -> sendOnce(next, "first")).hasMessageContaining("503");
             next.done("restore", first, "--nothing-lost");
+            assertThat(sendOnce(next, "new")).containsExactly("accepted");
 
             assertThat(send(next, "first")).containsOnly("duplicate");
             assertThat(new HttpUser(next.api()).send(HttpUser.events("first", TENANTS, sent)))
@@ -49,6 +54,8 @@ class MovedIdentitiesTest {
             next.local().up();
             assertThat(send(next, "first")).containsOnly("duplicate");
             next.done("backup", second, "--close");
+            next.done("restore", first, "--nothing-lost");
+            assertThat(next.status().warnings()).anyMatch(warning -> warning.contains("closed to events"));
         }
 
         try (TestCluster last = TestCluster.awaitingRestore(settings(2)).start()) {
@@ -63,6 +70,11 @@ class MovedIdentitiesTest {
 
     private static Settings settings(int logs) {
         return Settings.of(List.of(2L), 8, 1, 1, logs).withSpread(logs);
+    }
+
+    private static List<String> sendOnce(TestCluster cluster, String id) {
+        List<?> one = HttpUser.events(id, 1, cluster.status().logTime());
+        return cluster.api().post("/v1/events", one, JsonNode.class).findValuesAsText("status");
     }
 
     private static List<String> send(TestCluster cluster, String id) {

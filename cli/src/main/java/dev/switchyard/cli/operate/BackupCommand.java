@@ -55,7 +55,7 @@ public final class BackupCommand extends ClusterCommand {
     @Option(
             names = "--allow-incomplete",
             description =
-                    "Go on although a log stays down. A cluster that is restored from the file calls all invoices of that log's tenants incomplete.")
+                    "Go on although a log stays down, into a new file. A cluster that is restored from the file calls all invoices of that log's tenants incomplete.")
     private boolean allowIncomplete;
 
     private BackupParser written = new BackupParser();
@@ -111,7 +111,7 @@ public final class BackupCommand extends ClusterCommand {
             Thread.sleep(RECHECK.toMillis());
             start = api.get("/v1/backup", Start.class);
         }
-        if (start.silentLogs() > 0 && !allowIncomplete) {
+        if (start.silentLogs() > 0 && (!allowIncomplete || Files.exists(file))) {
             throw Failure.refused(
                     "nothing was saved: " + Text.count(start.silentLogs(), "log")
                             + " did not answer, and may hold accepted backfills that the file would lack."

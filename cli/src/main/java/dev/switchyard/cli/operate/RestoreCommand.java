@@ -9,6 +9,7 @@ import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.backup.UnrecordedHolds;
+import dev.switchyard.core.control.Command.OpenRestored;
 import dev.switchyard.core.control.Command.SetRetention;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.protocol.Durations;
@@ -169,6 +170,7 @@ public final class RestoreCommand extends ClusterCommand {
     private RestoreProgress upload(Path source, BackupFile backup) throws IOException {
         ClusterApi api = cluster.api().withPatience(Duration.ofSeconds(30));
         boolean begun = false;
+        boolean opened = false;
         try (RandomAccessFile in = new RandomAccessFile(source.toFile(), "r")) {
             IdentityTrailer identities = source.equals(file) ? backup.identities() : null;
             long lastByte = (identities == null ? in.length() : identities.historyBytes()) - 1;
@@ -180,18 +182,30 @@ public final class RestoreCommand extends ClusterCommand {
                     keepAsLongAs(backup.start());
                     carryIdentities(api, backup);
                 }
+                // With no identities to wait for, senders need not wait for a long history either.
+                if (!opened && identities == null && progress.windows() > 0) {
+                    opened = true;
+                    open(api);
+                }
                 byte[] slice = new byte[(int) Math.max(1, Math.min(RestoreSlice.MAX_BYTES, lastByte - offset))];
                 in.seek(offset);
                 in.readFully(slice);
                 begun = true;
                 progress = offer(api, backup, offset, slice);
             }
+            open(api);
             return progress;
         } catch (ApiException | Failure e) {
             boolean refused = e instanceof ApiException call && call.status() == HttpURLConnection.HTTP_CONFLICT;
             throw begun && !refused
                     ? Failure.unknown("the restore is part done; run it again with the same file: " + e.getMessage())
                     : e;
+        }
+    }
+
+    private void open(ClusterApi api) {
+        if (!connect().execute(new OpenRestored()).reply().path("closed").asBoolean()) {
+            Opening.await(api);
         }
     }
 

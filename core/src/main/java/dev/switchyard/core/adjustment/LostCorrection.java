@@ -1,6 +1,7 @@
 package dev.switchyard.core.adjustment;
 
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
@@ -96,7 +97,9 @@ public record LostCorrection(
 
     /** For whoever wants an invoice of it. */
     public String describe() {
-        String span = Instant.ofEpochSecond(fromS) + " to " + Instant.ofEpochSecond(untilS);
+        boolean hasStart = fromS > Long.MIN_VALUE / EventFormat.NANOS_PER_SECOND;
+        String span =
+                (hasStart ? Instant.ofEpochSecond(fromS) + " to " : "any time before ") + Instant.ofEpochSecond(untilS);
         String what = switch (cause) {
             case RESTATEMENT -> span + " is restated only in part, since `restate` was abandoned";
             case RECOMPUTE ->

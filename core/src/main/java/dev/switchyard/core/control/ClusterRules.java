@@ -7,6 +7,7 @@ import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.control.cluster.Roster.Seat;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Durations;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,9 @@ final class ClusterRules {
             return replaceAfter(after.seconds());
         } else if (command instanceof Command.Close || command instanceof Command.Reopen) {
             return setClosed(command instanceof Command.Close);
+        } else if (command instanceof Command.OpenRestored) {
+            Routing routing = state.timeline.routing();
+            return setClosed(routing.closed() && !routing.neverOpened());
         } else if (command instanceof Command.FinalizeUpgrade upgrade) {
             return raiseVersion(upgrade.clusterVersion(), objection);
         } else if (command instanceof Command.ConfirmTime confirmed) {
@@ -91,7 +95,7 @@ final class ClusterRules {
     }
 
     private Outcome setClosed(boolean closed) {
-        String detail = closed ? "the cluster is closed to events" : "the cluster takes events again";
+        String detail = closed ? "the cluster is closed to events" : "the cluster takes events";
         if (state.timeline.routing().closed() != closed) {
             state.timeline = state.timeline.withClosed(closed, state.settings);
             state.note(

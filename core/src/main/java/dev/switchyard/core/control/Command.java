@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.ConfirmTime.class, name = "confirm_time"),
     @JsonSubTypes.Type(value = Command.Close.class, name = "close"),
     @JsonSubTypes.Type(value = Command.Reopen.class, name = "reopen"),
+    @JsonSubTypes.Type(value = Command.OpenRestored.class, name = "open_restored"),
     @JsonSubTypes.Type(value = Command.SetRetention.class, name = "set_retention")
 })
 public sealed interface Command {
@@ -192,6 +193,9 @@ public sealed interface Command {
     record Close() implements Command {}
 
     record Reopen() implements Command {}
+
+    /** Opens a cluster that has been closed since its founding. A restore that is run again must not undo a later {@link Close}. */
+    record OpenRestored() implements Command {}
 
     /**
      * Changes what is given, and keeps the rest.

@@ -4,7 +4,6 @@ import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.MapPatches;
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.control.cluster.RosterPatch;
-import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
@@ -87,8 +86,7 @@ public final class ControlState {
 
     /** The state before the first entry. */
     public static ControlState founding(Charter charter) {
-        Timeline first =
-                Timeline.EMPTY.withEpoch(Map.of(Config.FIRST_VERSION, BucketSet.ALL), Map.of(), charter.settings());
+        Timeline first = Timeline.founding(Config.FIRST_VERSION, charter.beginsClosed());
         // Every node has this jar in its charter, so it counts as stored.
         String jar = charter.firstJob().jarSha256();
         Map<String, Jar> jars = jar == null ? Map.of() : Map.of(jar, new Jar(1, 1, 0));

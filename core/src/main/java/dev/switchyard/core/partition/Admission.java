@@ -33,7 +33,7 @@ final class Admission {
     private static final String TOO_MANY_ROWS = "this tenant is past " + RowFloods.LIMIT + "; send it again later";
 
     private static final String CLOSED =
-            "this cluster is closed for a planned move; keep the event, and send it to the new one";
+            "this cluster is closed for a planned move, or awaits its restore; keep the event, and send it to the new one once that is restored";
 
     private final Settings settings;
     private final int partition;

@@ -34,6 +34,11 @@ public record Routing(List<Epoch> epochs) {
         return !epochs.isEmpty() && newest().closed();
     }
 
+    /** Whether the cluster was founded closed, to await a restore, and has not been opened since. It needs every epoch. */
+    public boolean neverOpened() {
+        return closed() && epochs.stream().allMatch(Epoch::closed);
+    }
+
     /** Whether that one of its epochs does nothing but close the logs, open them again or raise the cluster version. */
     public boolean leavesJobsAlone(Epoch epoch) {
         int index = Math.toIntExact(epoch.number() - epochs.get(0).number());

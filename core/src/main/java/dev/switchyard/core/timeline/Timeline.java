@@ -19,6 +19,11 @@ public record Timeline(List<Run> runs, Routing routing) {
 
     public record Run(long firstS, long lastS) {}
 
+    /** With no tick yet, and an epoch in which one version owns every bucket. */
+    public static Timeline founding(String version, boolean closed) {
+        return EMPTY.with(new Epoch(1, 0, Map.of(version, BucketSet.ALL), Map.of(), null, null, null, null, closed));
+    }
+
     public long timeS() {
         return runs.isEmpty() ? 0 : runs.get(runs.size() - 1).lastS();
     }

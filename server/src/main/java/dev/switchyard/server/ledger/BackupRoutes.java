@@ -21,6 +21,7 @@ import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -50,10 +51,21 @@ public final class BackupRoutes {
                         .withQuery("after", "through", "format"),
                 Route.get("/v1/backup/adjustments", Access.READ_ALL, request -> page(request, adjustments::frames))
                         .withQuery("after", "through"),
+                Route.get("/v1/closed-logs", Access.READ_ALL, request -> closedLogs()),
                 Route.post("/v1/restore", Access.OPERATE, this::restore)
                         .withQuery(
                                 "backup", "offset", "nothing_lost", "clocks_jumped", "drop_late", "forgotten_through")
                         .withBody(RestoreSlice.MAX_BYTES, 4L * RestoreSlice.MAX_BYTES));
+    }
+
+    private CompletableFuture<Response> closedLogs() {
+        return logs.ask()
+                .thenApply(dues -> Response.json(Map.of(
+                        "closed",
+                        dues.stream()
+                                .flatMap(Optional::stream)
+                                .filter(LogDue::closed)
+                                .count())));
     }
 
     /** The logs speak first, so that whatever they vouch for is in the history that is read after them. */

@@ -32,8 +32,15 @@ public record Charter(
     /** The feeds of a cluster with an older one count from 0, and replaying its ledger must not renumber them. */
     public static final int FIRST_FORMAT_WITH_OWN_POSITIONS = 4;
 
+    private static final int FIRST_FORMAT_THAT_BEGINS_CLOSED = 4;
+
     public Charter {
         firstJob = Objects.requireNonNullElse(firstJob, FirstJob.STOCK);
+    }
+
+    /** Until a restore has brought the old cluster's identities, a resend with a new time would count again. */
+    public boolean beginsClosed() {
+        return awaitsRestore && format >= FIRST_FORMAT_THAT_BEGINS_CLOSED;
     }
 
     /** Of a cluster with no past, and the stock job. */

@@ -140,7 +140,10 @@ public record StatusReport(
         if (clockTrouble != null) {
             warnings.add(clockTrouble.message());
         }
-        if (timeline.routing().closed()) {
+        if (timeline.routing().neverOpened()) {
+            warnings.add("The cluster is closed to events until `switchyard restore` opens it."
+                    + " If the old one is lost and senders cannot wait, run: switchyard reopen");
+        } else if (timeline.routing().closed()) {
             warnings.add(
                     "The cluster is closed to events for a planned move. If that is called off, run: switchyard reopen");
         }
