@@ -294,11 +294,7 @@ public final class Node implements AutoCloseable {
                 partitions::parkedBytes);
         metrics.gauge(
                 "switchyard_identities",
-                "Identities in this node's memory.",
-                () -> partitions.identities(IdentityCounts::inMemory));
-        metrics.gauge(
-                "switchyard_identities_stored",
-                "Those, and the ones that are only on its disk.",
+                "Identities that this node's replicas remember.",
                 () -> partitions.identities(IdentityCounts::stored));
         metrics.gauge(
                 "switchyard_identity_memory_bytes",

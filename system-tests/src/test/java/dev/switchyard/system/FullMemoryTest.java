@@ -22,12 +22,12 @@ class FullMemoryTest {
     private final ClusterApi api = CLUSTER.api();
 
     @Test
-    void aFollowerWithNeitherMemoryNorTimeForMoreIdentitiesHoldsNewEventsOffUntilTheOperatorShortensTheSpan() {
+    void aFollowerWithNoMemoryForMoreIdentitiesHoldsNewEventsOffUntilTheOperatorShortensTheSpan() {
         String small = CLUSTER.local().names().get(0);
         CLUSTER.done("drain", small);
         CLUSTER.local().stop(small);
         CLUSTER.local()
-                .withJavaOptions(List.of("-Dswitchyard.mostIdentities=" + TENANTS / 2, "-Dswitchyard.sweptVolumes=0"))
+                .withJavaOptions(List.of("-Dswitchyard.mostIdentities=" + TENANTS / 2))
                 .start(small);
         CLUSTER.local().awaitReady();
         TestCluster.await(

@@ -5,17 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.protocol.Settings;
+import java.io.File;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Nodes with little memory search their disks for every event, as they do by default. A generation lasts a second. */
+/** Nodes with so little memory that none is left for filters. A generation lasts a second. */
 @Tag("long")
 class IdentitiesOnDiskTest {
-    private static final int LIMIT = 1000;
+    private static final int LIMIT = 6000;
     private static final int BATCH = 500;
 
     @RegisterExtension
@@ -25,26 +27,38 @@ class IdentitiesOnDiskTest {
     private final HttpUser user = new HttpUser(CLUSTER.api());
 
     @Test
-    void eventsAreTakenFarPastTheMemoryForThemUntilTheyAreRefusedAndEachIsKnownWithANewTime() {
+    void eventsAreTakenUpToTheLimitAndEachIsKnownWithANewTime() {
         List<String> sent = new ArrayList<>();
-        while (sent.size() * BATCH < 5 * LIMIT) {
+        while (sent.size() * BATCH < LIMIT - 2 * BATCH) {
             sent.add("batch-" + sent.size());
             long sentS = user.sendNow(sent.get(sent.size() - 1), BATCH);
             user.awaitLogTime(Instant.ofEpochSecond(sentS + 1));
         }
+        awaitIndexes(CLUSTER);
         for (String id : sent) {
             assertThat(user.send(HttpUser.events(id, BATCH, CLUSTER.status().logTime())))
                     .hasSize(BATCH)
                     .containsOnly("duplicate");
         }
 
-        // A refusal that is only waiting for the next volume to leave memory ends with that generation.
         int refusals = 0;
         for (int batch = 0; refusals < 4; batch++) {
             assertThat(batch).as("batches before it stays full").isLessThan(60);
             Instant now = CLUSTER.api().status().logTime();
             refusals = isTurnedAway("more-" + batch, now) ? refusals + 1 : 0;
             user.awaitLogTime(now.plusSeconds(1));
+        }
+    }
+
+    static void awaitIndexes(TestCluster cluster) {
+        for (String node : cluster.local().names()) {
+            File folder =
+                    cluster.local().data(node).resolve("identities/partition-0").toFile();
+            TestCluster.await(
+                    node + " has an index",
+                    () -> Stream.ofNullable(folder.list())
+                            .flatMap(Stream::of)
+                            .anyMatch(name -> name.startsWith("index-")));
         }
     }
 

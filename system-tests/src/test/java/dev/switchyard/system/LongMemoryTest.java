@@ -7,7 +7,6 @@ import dev.switchyard.client.SendResult;
 import dev.switchyard.client.SwitchyardClient;
 import dev.switchyard.client.UsageEvent;
 import dev.switchyard.core.control.cluster.Retention;
-import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
@@ -78,12 +77,12 @@ class LongMemoryTest {
             CLUSTER.local().kill(node);
             Folders.delete(CLUSTER.local().data(node));
             CLUSTER.local()
-                    .withJavaOptions(List.of("-XX:TieredStopAtLevel=1", "-Dswitchyard.mostIdentities=" + TENANTS / 2))
+                    .withJavaOptions(
+                            List.of("-XX:TieredStopAtLevel=1", "-Dswitchyard.mostIdentities=" + (TENANTS + 100)))
                     .start(node);
             CLUSTER.local().awaitReady();
         }
-        TestCluster.await(
-                "it has left memory", () -> CLUSTER.status().nodes().stream().noneMatch(Status.Node::memoryLow));
+        IdentitiesOnDiskTest.awaitIndexes(CLUSTER);
 
         assertThat(resend(sent)).containsOnly("duplicate");
         assertThat(resend(CLUSTER.status().logTime())).containsOnly("duplicate");

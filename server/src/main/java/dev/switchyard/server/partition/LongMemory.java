@@ -17,7 +17,7 @@ final class LongMemory implements AutoCloseable {
     private final long mostWaitingBytes;
     private final AtomicLong waitingBytes = new AtomicLong();
     private final ExecutorService searchers = Pools.start("identity-search", SEARCHERS, Thread.NORM_PRIORITY);
-    private volatile Allowance allowance = Allowance.UNLIMITED;
+    private volatile Allowance allowance = Allowance.FIRST;
 
     /** @param mostWaitingBytes of runs that wait for the disk, so that a rewound source leaves room for live ones */
     LongMemory(Inheritance inheritance, long mostWaitingBytes) {

@@ -287,9 +287,12 @@ final class PartitionMachine implements ReplicatedMachine {
     }
 
     private void trimIfDue(Open current) {
-        boolean awaited = replica.hasMemberBehind() && node.disk().isRoomy();
-        Checkpoint point = current.state.takeTrimPoint(
-                awaited ? AWAITED_LOG_S : 2 * node.settings().flushS());
+        long leastS = 2 * node.settings().flushS();
+        if (node.disk().isRoomy()) {
+            leastS = Math.max(
+                    replica.hasMemberBehind() ? AWAITED_LOG_S : leastS, current.identities.leastBetweenSnapshotsS());
+        }
+        Checkpoint point = current.state.takeTrimPoint(leastS);
         if (point != null) {
             soon(node.settings().flushS() * 1000, () -> trim(current, point));
         }
@@ -336,8 +339,23 @@ final class PartitionMachine implements ReplicatedMachine {
         loop.execute(() -> {
             resign();
             elected = leading;
+            fitMemory();
             leadIfElected();
         });
+    }
+
+    /** A replica that applies nothing must follow its node's allowance too. */
+    void fitMemorySoon() {
+        if (counts.use().indexed() > 0) {
+            loop.execute(this::fitMemory);
+        }
+    }
+
+    private void fitMemory() {
+        if (open != null) {
+            open.identities.fitMemory(elected);
+            counts = IdentityCounts.of(open.identities);
+        }
     }
 
     private void leadIfElected() {

@@ -330,11 +330,13 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         room.look(
                 new IdentityRoom.Held(
                         stores.stream().map(IdentityCounts::holdings).toList(),
-                        stores.stream().mapToLong(IdentityCounts::inMemory).sum(),
+                        stores.stream().map(IdentityCounts::use).toList(),
+                        stores.stream().mapToLong(IdentityCounts::stored).sum(),
                         shared.longMemory.inheritedThroughS()),
                 rememberS,
                 disk.low() ? 0 : disk.freeBytes() - disk.reserveBytes());
-        shared.longMemory.allow(new Allowance(rememberS, heardS, room.spillUpTo()));
+        shared.longMemory.allow(new Allowance(rememberS, heardS, room.share()));
+        machines.values().forEach(PartitionMachine::fitMemorySoon);
     }
 
     public long parkedBytes() {

@@ -3,34 +3,35 @@ package dev.switchyard.server.runtime;
 import com.sun.management.OperatingSystemMXBean;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.control.cluster.Heartbeat.Memory;
-import dev.switchyard.storage.identity.Allowance;
 import dev.switchyard.storage.identity.Holdings;
+import dev.switchyard.storage.identity.MemoryShare;
+import dev.switchyard.storage.identity.MemoryUse;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * This node's room for identities. They lie outside the heap, so only the kernel would stop their growth, by killing the
- * node. As memory fills the oldest go to disk, which slows ingest, and then new events are refused. None is given up for room.
+ * node. As memory fills their filters get coarser, which costs reads from the disk, and then new events are refused. None is given up for room.
  */
 public final class IdentityRoom {
     /** How many nodes share this machine's memory and disk. */
     public static final String NEIGHBOURS_PROPERTY = "switchyard.nodesOnMachine";
 
     private static final Logger LOG = LoggerFactory.getLogger(IdentityRoom.class);
-    private static final long BYTES_EACH = 4;
+    /** With these, about one new event in a hundred takes a read. See {@code journal/identities-for-a-day.md}. */
+    private static final double LEAST_LEADER_BITS = 13.5;
+
+    private static final double LEAST_FOLLOWER_BITS = 3.75;
+    private static final int REPLICAS_PER_LEADER = 3;
     /** A new log inherits all its parent's identities, and then neither forgets any for a while. */
     private static final double GROWTH_IN_A_SPLIT = 2.25;
 
-    /** The rest of the limit lasts until the stores have made room. */
-    private static final double SPILLS_FROM = 0.97;
-
     private static final long WARN_EVERY_MS = TimeUnit.MINUTES.toMillis(1);
-    /** Each costs every event a look-up on disk, so with more a node would do little else. */
-    private static final int MOST_VOLUMES_ON_DISK = 16;
 
     /**
      * @param memoryBytes of the machine
@@ -49,16 +50,17 @@ public final class IdentityRoom {
      *
      * @param inheritedThroughS the latest time of any event that an earlier cluster may have counted
      */
-    public record Held(List<Holdings> stores, long inMemory, long inheritedThroughS) {}
+    public record Held(List<Holdings> stores, List<MemoryUse> uses, long identities, long inheritedThroughS) {}
 
     private final Machine machine;
     private final LongSupplier nowMs;
-    // Tests make these small.
-    private final long limit;
-    private final int mostVolumesOnDisk = Integer.getInteger("switchyard.sweptVolumes", MOST_VOLUMES_ON_DISK);
+    /** For tests and benchmarks. It scales the memory down too. */
+    private final @Nullable Long setLimit = Long.getLong("switchyard.mostIdentities");
+
+    private volatile long limit;
+    private volatile MemoryShare share = MemoryShare.FIRST;
     private volatile Memory state = Memory.SPARE;
     private volatile Heartbeat.Remembered remembered = Heartbeat.Remembered.ALL;
-    private boolean spills;
     private long warnAtMs = Long.MIN_VALUE;
 
     public IdentityRoom() {
@@ -75,7 +77,17 @@ public final class IdentityRoom {
     IdentityRoom(Machine machine, LongSupplier nowMs) {
         this.nowMs = nowMs;
         this.machine = machine;
-        limit = Long.getLong("switchyard.mostIdentities", machine.spareBytes() / BYTES_EACH);
+        limit = limitWith(REPLICAS_PER_LEADER);
+    }
+
+    private long limitWith(int replicas) {
+        return setLimit != null ? setLimit : (long) (machine.spareBytes() * Byte.SIZE / leastBitsEach(replicas));
+    }
+
+    /** However few replicas a node has, it may lead one. */
+    private static double leastBitsEach(int replicas) {
+        int perLeader = Math.max(1, Math.min(REPLICAS_PER_LEADER, replicas));
+        return LEAST_FOLLOWER_BITS + (LEAST_LEADER_BITS - LEAST_FOLLOWER_BITS) / perLeader;
     }
 
     /** How many identities its memory holds. */
@@ -91,17 +103,18 @@ public final class IdentityRoom {
         return remembered;
     }
 
-    /** See {@link Allowance#spillUpTo}. */
-    public int spillUpTo() {
-        return spills ? mostVolumesOnDisk : 0;
+    public MemoryShare share() {
+        return share;
     }
 
     /** @param freeDiskBytes how many more the disk takes before events are refused */
     public void look(Held held, long rememberS, long freeDiskBytes) {
-        weighMemory(held.inMemory, held.stores.size());
-        // Searching the disk may take half of the cores, were this node to lead all its logs.
-        var room = new RoomForecast.Room(
-                limit, mostVolumesOnDisk, machine.cores / 2.0 / machine.nodes, freeDiskBytes / machine.nodes);
+        int replicas = held.stores.size();
+        limit = limitWith(replicas);
+        long memoryBytes = (long) (limit * leastBitsEach(replicas) / Byte.SIZE);
+        share = share.next(memoryBytes, limit, held.uses);
+        weighMemory(held.identities, replicas);
+        var room = new RoomForecast.Room(limit, freeDiskBytes / machine.nodes);
         RoomForecast forecast = new RoomForecast(room, held.stores);
         long sinceS = held.stores.stream().mapToLong(Holdings::rememberedSinceS).reduce(0, Math::max);
         long forgottenS =
@@ -113,22 +126,24 @@ public final class IdentityRoom {
                 forecast.keepableS());
     }
 
-    /** It goes by their number, since a table keeps its size for a while after they have expired. */
-    private void weighMemory(long inMemory, int replicas) {
-        spills = inMemory > SPILLS_FROM * limit;
-        long eachLog = inMemory / Math.max(1, replicas);
-        if (inMemory + eachLog > limit) {
-            state = inMemory > limit ? Memory.FULL : Memory.TIGHT;
+    /** It goes by their number, since filters take whatever memory there is. */
+    private void weighMemory(long held, int replicas) {
+        long eachLog = held / Math.max(1, replicas);
+        if (held > limit) {
+            state = Memory.FULL;
+        } else if (held + eachLog > limitWith(replicas + 1)) {
+            state = Memory.TIGHT;
         } else {
-            boolean movesFit = inMemory + Heartbeat.MOVES_INTO_A_NODE * eachLog <= limit;
-            state = movesFit && inMemory * GROWTH_IN_A_SPLIT <= limit ? Memory.SPARE : Memory.ENOUGH;
+            int moves = Heartbeat.MOVES_INTO_A_NODE;
+            boolean movesFit = held + moves * eachLog <= limitWith(replicas + moves);
+            state = movesFit && held * GROWTH_IN_A_SPLIT <= limitWith(2 * replicas) ? Memory.SPARE : Memory.ENOUGH;
         }
         if (state == Memory.FULL && nowMs.getAsLong() >= warnAtMs) {
             warnAtMs = nowMs.getAsLong() + WARN_EVERY_MS;
             LOG.warn(
                     "This node must remember {} identities and has memory for {}: its logs refuse new events until"
                             + " some expire. Add nodes, or shorten `switchyard retention --remember`.",
-                    inMemory,
+                    held,
                     limit);
         }
     }

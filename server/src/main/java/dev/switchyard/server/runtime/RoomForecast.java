@@ -9,28 +9,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Works out how long a node's room for identities lasts. The figures are from {@code journal/remember-is-a-promise.md}. */
 final class RoomForecast {
-    private static final int DISK_BYTES_EACH = 15;
-    /** Two reads from the page cache. */
-    private static final double LOOKUP_S = 3e-6;
-    /** A store keeps 20 to 32 tables in memory. */
-    private static final int VOLUMES_IN_MEMORY = 24;
+    private static final int DISK_BYTES_EACH = 17;
     /** An upgrade leaves the rest for a busier day. */
     private static final double UPGRADE_SHARE = 0.8;
     /** Less history than this says little of a rate. */
     private static final long LEAST_HISTORY_S = 60;
 
-    /** @param sweepingCores how many may search the volumes on disk */
-    record Room(long inMemory, int mostVolumesOnDisk, double sweepingCores, long freeDiskBytes) {}
+    record Room(long inMemory, long freeDiskBytes) {}
 
     private final Room room;
-    private final List<Holdings> stores;
     private final List<Holdings.Part> oldestFirst;
     private final long held;
     private final double eventsPerS;
 
     RoomForecast(Room room, List<Holdings> stores) {
         this.room = room;
-        this.stores = stores;
         oldestFirst = stores.stream()
                 .flatMap(store -> store.parts().stream())
                 .sorted(Comparator.comparingLong(Holdings.Part::ageS).reversed())
@@ -48,8 +41,8 @@ final class RoomForecast {
         if (eventsPerS == 0) {
             return null;
         }
-        boolean ofDisk = fitOnDisk() < fitInMemoryAndSweeps(eventsPerS);
-        double free = fit(eventsPerS) - held;
+        boolean ofDisk = fitOnDisk() < room.inMemory;
+        double free = fit() - held;
         for (Holdings.Part part : oldestFirst) {
             if (free / eventsPerS < rememberS - part.ageS()) {
                 break;
@@ -62,7 +55,7 @@ final class RoomForecast {
 
     /**
      * The longest span that it could promise. Senders stop for an upgrade, so it goes by all that it holds as well as by the
-     * present rate. Release 0.4 may have left more volumes on disk than can be searched, and those must go.
+     * present rate. Release 0.4 may have left more on disk than memory has filters for, and those must go.
      */
     long keepableS() {
         if (held == 0) {
@@ -71,32 +64,20 @@ final class RoomForecast {
         double usualPerS = Math.max(
                 eventsPerS,
                 (double) held / Math.max(LEAST_HISTORY_S, oldestFirst.get(0).ageS()));
-        return oldestFirst.stream()
-                .filter(part -> part.depth() > sweepableVolumes(usualPerS))
-                .mapToLong(part -> part.ageS() - 1)
-                .reduce((long) (UPGRADE_SHARE * fit(usualPerS) / usualPerS), Math::min);
+        long spanS = (long) (UPGRADE_SHARE * fit() / usualPerS);
+        long kept = held;
+        for (int i = 0; kept > UPGRADE_SHARE * room.inMemory; i++) {
+            spanS = Math.min(spanS, oldestFirst.get(i).ageS() - 1);
+            kept -= oldestFirst.get(i).identities();
+        }
+        return Math.max(0, spanS);
     }
 
-    private double fit(double perS) {
-        return Math.min(fitOnDisk(), fitInMemoryAndSweeps(perS));
+    private double fit() {
+        return Math.min(fitOnDisk(), (double) room.inMemory);
     }
 
     private double fitOnDisk() {
         return held + (double) Math.max(0, room.freeDiskBytes) / DISK_BYTES_EACH;
-    }
-
-    /** Beyond what can be swept at that rate, senders are slowed with 429 before the memory is full. */
-    private double fitInMemoryAndSweeps(double perS) {
-        long onDisk = oldestFirst.stream()
-                .filter(part -> part.depth() > 0)
-                .mapToLong(Holdings.Part::identities)
-                .sum();
-        int spilled = stores.stream().mapToInt(Holdings::volumesOnDisk).reduce(0, Math::max);
-        double moreVolumes = Math.max(0, Math.min(room.mostVolumesOnDisk, sweepableVolumes(perS)) - spilled);
-        return room.inMemory + onDisk + moreVolumes * room.inMemory / VOLUMES_IN_MEMORY;
-    }
-
-    private double sweepableVolumes(double perS) {
-        return Math.floor(room.sweepingCores / (perS * LOOKUP_S));
     }
 }

@@ -7,8 +7,11 @@ import dev.switchyard.core.control.cluster.Heartbeat.Shortage;
 import dev.switchyard.server.runtime.IdentityRoom.Held;
 import dev.switchyard.server.runtime.IdentityRoom.Machine;
 import dev.switchyard.storage.identity.Holdings;
+import dev.switchyard.storage.identity.MemoryShare;
+import dev.switchyard.storage.identity.MemoryUse;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -26,6 +29,7 @@ class IdentityRoomTest {
         "510, 100, ENOUGH",
         "750, 6, ENOUGH",
         "340, 1, ENOUGH",
+        "590, 1, FULL",
         "510, 1, TIGHT",
         "850, 6, ENOUGH",
         "860, 6, TIGHT",
@@ -34,19 +38,32 @@ class IdentityRoomTest {
         "1001, 100, FULL"
     })
     void aNodeTakesReplicasOnlyWhileOneMoreWouldFit(long identities, int replicas, Memory expected) {
-        IdentityRoom room = new IdentityRoom(new Machine(40_000, 0, 12, 1), () -> 0);
+        IdentityRoom room = new IdentityRoom(new Machine(8750, 0, 12, 1), () -> 0);
         assertThat(room.limit()).isEqualTo(1000);
-        room.look(new Held(Collections.nCopies(replicas, Holdings.NONE), identities, 0), DAY_S, GIB);
+        room.look(new Held(Collections.nCopies(replicas, Holdings.NONE), List.of(), identities, 0), DAY_S, GIB);
         assertThat(room.state()).isEqualTo(expected);
     }
 
-    @Test
-    void justBeforeItIsFullTheOldestGoToDisk() {
-        IdentityRoom room = room(1);
-        room.look(new Held(List.of(), room.limit() * 96 / 100, 0), DAY_S, GIB);
-        assertThat(room.spillUpTo()).isZero();
-        room.look(new Held(List.of(), room.limit() * 98 / 100, 0), DAY_S, GIB);
-        assertThat(room.spillUpTo()).isPositive();
+    /** A node leads two logs when another is lost. */
+    @ParameterizedTest
+    @CsvSource({"1, 14", "2, 10.5", "3, 7"})
+    void threeNodesOf32GibKeepADayOf200000EventsASecondAndGiveMostOfTheirMemoryToLeaders(int led, double leastBits) {
+        Machine machine = new Machine(32 * GIB, 32 * GIB * 3 / 10, 8, 1);
+        IdentityRoom room = new IdentityRoom(machine, () -> 0);
+        long eachLog = 200_000 / 3 * DAY_S;
+        long tableBytes = GIB / 3;
+        List<MemoryUse> uses = IntStream.range(0, 3)
+                .mapToObj(log -> new MemoryUse(log < led, eachLog, tableBytes))
+                .toList();
+        List<Holdings> stores = Collections.nCopies(3, store(200_000 / 3, 1440, 200_000 / 3));
+
+        room.look(new Held(stores, uses, 3 * eachLog, 0), DAY_S, 100 * GIB);
+
+        assertThat(room.remembered().shortage()).isNull();
+        MemoryShare share = room.share();
+        assertThat(share.leaderBits()).isGreaterThan(leastBits);
+        double filterBytes = (led * share.leaderBits() + (3 - led) * share.followerBits()) * eachLog / Byte.SIZE;
+        assertThat((filterBytes + 3 * tableBytes) / machine.spareBytes()).isBetween(0.99, 1.0001);
     }
 
     @Test
@@ -55,30 +72,29 @@ class IdentityRoomTest {
 
         Holdings growing = store(10_000, 1440, 20_000);
         IdentityRoom shared = room(3);
-        shared.look(new Held(List.of(growing), 0, 0), DAY_S, 3 * GIB);
+        shared.look(withTwoIdleLogs(growing), DAY_S, 3 * GIB);
         assertThat(shared.remembered().shortage()).isNotNull().isEqualTo(shortage(growing, DAY_S, GIB));
     }
 
     @Test
     void aRateThatFitsForTheWholeSpanIsNoShortageHoweverFullTheNode() {
         long perS = room(1).limit() / DAY_S;
-        assertThat(shortage(store(perS, 1440, perS), DAY_S, 500 * GIB)).isNull();
-        assertThat(shortage(store(perS, 10, perS), DAY_S, 500 * GIB)).isNull();
+        assertThat(shortage(store(perS, 1440, perS), DAY_S, 5000 * GIB)).isNull();
+        assertThat(shortage(store(perS, 10, perS), DAY_S, 5000 * GIB)).isNull();
     }
 
-    /** At that rate the cores can sweep no volume on disk. */
     @Test
     void memoryRunsOutWhenThePresentRateHasFilledItUnlessTheSpanIsShorter() {
         long lastsS = room(1).limit() / 3_000_000;
         Holdings young = store(3_000_000, 10, 3_000_000);
-        assertThat(shortage(young, DAY_S, 500 * GIB)).isEqualTo(new Shortage(lastsS - 600, false));
-        assertThat(shortage(young, lastsS - 1, 500 * GIB)).isNull();
+        assertThat(shortage(young, DAY_S, 5000 * GIB)).isEqualTo(new Shortage(lastsS - 600, false));
+        assertThat(shortage(young, lastsS - 1, 5000 * GIB)).isNull();
     }
 
     @Test
     void whatExpiresMeanwhilePutsTheShortageOff() {
         // 10,000 more come each second than go, and the disk holds 100 million more.
-        Shortage shortage = shortage(store(10_000, 1440, 20_000), DAY_S, 15 * 100_000_000L);
+        Shortage shortage = shortage(store(10_000, 1440, 20_000), DAY_S, 17 * 100_000_000L);
         assertThat(shortage).isNotNull().matches(Shortage::ofDisk);
         assertThat(shortage.inS()).isBetween(9_900L, 10_100L);
     }
@@ -86,7 +102,7 @@ class IdentityRoomTest {
     @Test
     void aNodeThatRefusesEventsSaysSoThoughItsRateHasFallenToNothing() {
         IdentityRoom room = room(1);
-        room.look(new Held(List.of(), room.limit() + 1, 0), DAY_S, GIB);
+        room.look(new Held(List.of(), List.of(), room.limit() + 1, 0), DAY_S, GIB);
         assertThat(room.remembered().shortage()).isEqualTo(new Shortage(0, false));
         assertThat(shortage(Holdings.NONE, DAY_S, 0)).isEqualTo(new Shortage(0, true));
     }
@@ -95,37 +111,41 @@ class IdentityRoomTest {
     void anUpgradeGetsASpanThatFitsTheRateFromBeforeTheSendersStopped() {
         assertThat(keepableS(store(1000, 1440, 0))).isGreaterThan(DAY_S);
         long keepableS = keepableS(store(3_000_000, 10, 0));
-        assertThat(keepableS).isBetween(3000L, 4000L);
-        assertThat(shortage(store(3_000_000, 10, 3_000_000), keepableS, 500 * GIB))
+        assertThat(keepableS).isBetween(14_000L, 15_000L);
+        assertThat(shortage(store(3_000_000, 10, 3_000_000), keepableS, 5000 * GIB))
                 .isNull();
     }
 
     @Test
-    void anUpgradeGivesUpTheVolumesOnDiskThatCannotBeSearchedForEveryEvent() {
-        // At a million a second, six cores sweep two volumes.
-        List<Holdings.Part> parts = LongStream.range(0, 10)
-                .mapToObj(i -> new Holdings.Part(1000 - 100 * i, 99_000_000, (int) Math.max(0, 7 - i)))
+    void anUpgradeGivesUpTheOldestIdentitiesThatMemoryHasNoRoomFor() {
+        long tenth = room(1).limit() / 10;
+        List<Holdings.Part> parts = LongStream.range(0, 11)
+                .mapToObj(i -> new Holdings.Part(i == 0 ? DAY_S : 1100 - 100 * i, tenth))
                 .toList();
-        assertThat(keepableS(new Holdings(parts, 0, 0, 0))).isEqualTo(599);
+        assertThat(keepableS(new Holdings(parts, 0, 0, 0))).isEqualTo(899);
     }
 
     /** With a generation for each of so many minutes. */
     private static Holdings store(long pastPerS, int minutes, long presentPerS) {
         List<Holdings.Part> parts = LongStream.range(0, minutes)
-                .mapToObj(i -> new Holdings.Part(60 * (minutes - i), 60 * pastPerS, 0))
+                .mapToObj(i -> new Holdings.Part(60 * (minutes - i), 60 * pastPerS))
                 .toList();
         return new Holdings(parts, presentPerS, 0, 0);
     }
 
     private static @Nullable Shortage shortage(Holdings store, long rememberS, long freeDiskBytes) {
         IdentityRoom room = room(1);
-        room.look(new Held(List.of(store), 0, 0), rememberS, freeDiskBytes);
+        room.look(withTwoIdleLogs(store), rememberS, freeDiskBytes);
         return room.remembered().shortage();
+    }
+
+    private static Held withTwoIdleLogs(Holdings store) {
+        return new Held(List.of(store, Holdings.NONE, Holdings.NONE), List.of(), 0, 0);
     }
 
     private static long keepableS(Holdings store) {
         IdentityRoom room = room(1);
-        room.look(new Held(List.of(store), 0, 0), DAY_S, 500 * GIB);
+        room.look(withTwoIdleLogs(store), DAY_S, 5000 * GIB);
         return room.remembered().keepableS();
     }
 

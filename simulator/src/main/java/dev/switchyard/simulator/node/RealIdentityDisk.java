@@ -8,6 +8,7 @@ import dev.switchyard.storage.Folders;
 import dev.switchyard.storage.identity.Allowance;
 import dev.switchyard.storage.identity.DiskIdentityStore;
 import dev.switchyard.storage.identity.IdentitySnapshot;
+import dev.switchyard.storage.identity.MemoryShare;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -34,11 +35,11 @@ final class RealIdentityDisk implements IdentityDisk {
         this.machine = machine;
         this.files = files;
         folder = files.newFolder();
-        // Replicas differ in their room, so they forget and leave memory at different times.
+        // Replicas differ in their room, so they forget and index at different times.
         Allowance allowance = new Allowance(
                 settings.latenessS() + MemoryIdentities.longerS(machine.world),
                 Allowance.FOR_EVER_S,
-                machine.world.oneOf(List.of(0, 3)));
+                machine.world.oneOf(List.of(new MemoryShare(1000, 12, 2), new MemoryShare(20, 3, 0))));
         host = new DiskIdentityStore.Host(
                 settings,
                 () -> allowance,

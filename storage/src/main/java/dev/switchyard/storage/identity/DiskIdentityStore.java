@@ -9,7 +9,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -23,15 +22,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps 96-bit fingerprints in files, and only short tags in memory: a tag that matches is confirmed on disk. The files
- * are also the cache that spares a restart from replaying the log. As memory runs out, the oldest tags leave it, and
- * are then searched on disk for every event.
+ * Keeps 96-bit fingerprints in files. Memory has only short tags of the newest and filters of the rest, and whatever matches
+ * there is confirmed on disk. The files are also the cache that spares a restart from replaying the log.
  */
 public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskIdentityStore.class);
 
     /** A new leader must index the tail before it can judge, so a large generation is cut into segments of this size. */
     private static final int SEGMENT_ENTRIES = 6_000_000;
+
+    private static final int LINKS_PER_S = 10;
 
     /**
      * What a store needs of its node.
@@ -71,6 +71,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     private final SegmentWriter writer;
     private final Screens screens;
     private final Screening screening;
+    private final Filters filters;
     private final Finder finder;
     private final Forgetting forgetting;
     private final Upkeep upkeep;
@@ -82,9 +83,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     /** Stays behind {@link #closedThrough} across empty generations, which have no file. */
     private long openAfterIndex;
 
-    /** How many identities its volumes will bring into memory once it has loaded. */
-    private final long loadingEntries;
-
+    private boolean leads;
     private boolean generationEnded;
     private long appliedRememberS;
     private boolean closed;
@@ -94,11 +93,12 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         this.folder = folder;
         this.host = host;
         unloaded = recovered.volumes();
-        volumes = new Volumes(unloaded, tail);
+        volumes = new Volumes(unloaded, tail, host.background);
         writer = new SegmentWriter(folder, host.background, host.syncer);
-        screens = new Screens(volumes, tail);
+        screens = new Screens(volumes, tail, host.background);
         screening = new Screening(screens, tail);
-        finder = new Finder(volumes, screens, screening, files, host.nanoTime);
+        filters = new Filters(volumes, host.background);
+        finder = new Finder(volumes, screens, screening, filters, files, host.nanoTime);
         forgetting = new Forgetting(host.settings, volumes, recovered.extent(), writer, files);
         upkeep = new Upkeep(volumes, screens, writer, host.background, forgetting::retire);
         upkeep.mend(recovered.overreach());
@@ -107,10 +107,6 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         closedThrough = recovered.coveredThrough();
         openAfterIndex = closedThrough;
         holdings = forgetting.holdings();
-        loadingEntries = unloaded.stream()
-                .filter(volume -> !forgetting.staysOnDisk(volume))
-                .mapToLong(Volume::entries)
-                .sum();
     }
 
     /**
@@ -147,7 +143,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     }
 
     /**
-     * Reads the stored tables, and builds those of single segments, without which nothing can be looked up. All other
+     * Builds the tables of the segments that are in no index, without which nothing can be looked up. All other
      * calls may go on meanwhile, so this one blocks a thread that is not the store's own. Call it until it returns.
      *
      * @param own runs a task on the store's thread
@@ -157,7 +153,10 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         List<Runnable> slowPart = new ArrayList<>();
         await(own, () -> {
             if (!closed && !isLoaded()) {
-                upkeep.startLoad(unloaded, forgetting.extent().onDiskThrough(), slowPart::add);
+                upkeep.startLoad(
+                        unloaded,
+                        Rebuild.volumeEntries(volumes, host.allowance.get().memory()),
+                        slowPart::add);
             }
         });
         slowPart.forEach(Runnable::run);
@@ -165,6 +164,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             if (!closed) {
                 upkeep.finish();
                 unloaded = List.of();
+                fitMemory(leads);
             }
         });
     }
@@ -286,14 +286,25 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         // An operator who shortens the span may have senders waiting for the room.
         if ((generationEnded || allowance.rememberS() != appliedRememberS) && !upkeep.isBusy()) {
             forgetting.forgetExpired(allowance);
-            if (generationEnded) {
-                forgetting.spill(allowance);
-            }
             generationEnded = false;
             appliedRememberS = allowance.rememberS();
             holdings = forgetting.holdings();
         }
-        upkeep.startNext(points, closedThrough, forgetting.served(), host.settings.logs());
+        fitMemory(leads);
+        long volumeEntries = Rebuild.volumeEntries(volumes, allowance.memory());
+        upkeep.startNext(points, closedThrough, forgetting.served(), host.settings.logs(), volumeEntries, filterBits());
+    }
+
+    /** Starts to bring its filters to what its node allows a leader, or a follower. Each {@link #add} does so too. */
+    public void fitMemory(boolean leading) {
+        requireOpen();
+        leads = leading;
+        filters.fit(filterBits());
+    }
+
+    private double filterBits() {
+        MemoryShare share = host.allowance.get().memory();
+        return leads ? share.leaderBits() : share.followerBits();
     }
 
     /**
@@ -323,14 +334,12 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             throw new IllegalArgumentException("no generation has closed at index " + logIndex);
         }
         List<Segment> segments = through(logIndex);
-        List<Path> tagFiles = volumes.all().stream()
+        List<Path> indexes = volumes.indexed().stream()
                 .filter(volume -> points.needs(logIndex, volume.segments().get(0)))
-                .map(Volume::file)
-                .filter(Objects::nonNull)
-                .map(TagFile::path)
+                .map(volume -> volume.index().path())
                 .toList();
         return new IdentitySnapshot(
-                segments, tagFiles, forgetting.extent().forSnapshot(logIndex, segments.size()), writer);
+                segments, indexes, forgetting.extent().forSnapshot(logIndex, segments.size()), writer);
     }
 
     private List<Segment> through(long logIndex) {
@@ -363,8 +372,8 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         try {
             if (name.startsWith(Segment.FILE_PREFIX)) {
                 SegmentFormat.open(file).verify();
-            } else if (name.startsWith(TagFile.FILE_PREFIX)) {
-                TagFile.open(file).verify();
+            } else if (name.startsWith(IndexFile.FILE_PREFIX)) {
+                IndexFile.open(file).verify();
             }
         } catch (DamagedFileException e) {
             Path own = folder.resolve(name);
@@ -377,7 +386,9 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
 
     /** Whether a snapshot's file has checksums of its own, which every read checks. */
     public static boolean checksOnRead(String fileName) {
-        return fileName.startsWith(Segment.FILE_PREFIX) || fileName.startsWith(TagFile.FILE_PREFIX);
+        return fileName.startsWith(Segment.FILE_PREFIX)
+                || fileName.startsWith(IndexFile.FILE_PREFIX)
+                || fileName.startsWith(IndexFile.OLD_PREFIX);
     }
 
     /** How many identities it remembers, in memory or on disk. */
@@ -385,14 +396,22 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         return volumes.entries() + tail.openCount();
     }
 
-    /** How many it finds without searching the disk for each event. */
-    public long sizeInMemory() {
-        return (isLoaded() ? 0 : loadingEntries) + volumes.entriesInMemory() + tail.openCount();
+    /** A snapshot links every file, so with a day of them one every half minute would cost more than all look-ups. */
+    public long leastBetweenSnapshotsS() {
+        return volumes.segmentCount() / LINKS_PER_S;
     }
 
-    /** On and off the heap, with a table that is being built, and without the operating system's cache of the files. */
+    public MemoryUse memoryUse() {
+        return new MemoryUse(leads, volumes.indexedEntries(), volumes.tableBytes() + screens.screenBytes());
+    }
+
+    /** On and off the heap, with a screen that is being built, and without the operating system's cache of the files. */
     public long memoryBytes() {
-        return volumes.memoryBytes() + upkeep.memoryBytes() + screens.memoryBytes() + tail.memoryBytes();
+        return volumes.tableBytes()
+                + filters.memoryBytes()
+                + upkeep.memoryBytes()
+                + screens.memoryBytes()
+                + tail.memoryBytes();
     }
 
     /** Any thread may ask. */

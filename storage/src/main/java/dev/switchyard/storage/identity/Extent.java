@@ -14,24 +14,17 @@ import java.nio.file.StandardOpenOption;
  * @param forgottenThrough the identities up to this log index are forgotten, and a replay must not add them again
  * @param segments how many a snapshot has. A cache, which may lose files, promises none.
  * @param forgottenThroughS no forgotten event has a later time
- * @param onDiskThrough the generations up to this log index may have left memory
  * @param rememberedSinceS the identities that were accepted from this log time on are all there
  * @param upgradedAtS the log time at which an older release, which stored no times, had stopped
  */
-record Extent(
-        long forgottenThrough,
-        long segments,
-        long forgottenThroughS,
-        long onDiskThrough,
-        long rememberedSinceS,
-        long upgradedAtS) {
+record Extent(long forgottenThrough, long segments, long forgottenThroughS, long rememberedSinceS, long upgradedAtS) {
     static final String FILE_NAME = "identities";
 
     /** Stands for the times that an older release did not store, until they are {@link #dated}. */
     static final long UNKNOWN_S = Long.MAX_VALUE;
 
     /** Its segments, if it has any, may still be an older release's. */
-    static final Extent WHOLE = new Extent(-1, 0, Long.MIN_VALUE, -1, 0, UNKNOWN_S);
+    static final Extent WHOLE = new Extent(-1, 0, Long.MIN_VALUE, 0, UNKNOWN_S);
 
     private static final int FORMAT = 2;
     private static final int BYTES = Integer.BYTES + 6 * Long.BYTES + Checksums.BYTES;
@@ -50,11 +43,13 @@ record Extent(
             long forgotten = in.getLong();
             long segments = in.getLong();
             if (!undated) {
-                return new Extent(forgotten, segments, in.getLong(), in.getLong(), in.getLong(), in.getLong());
+                long forgottenS = in.getLong();
+                in.getLong(); // Up to release 0.4, what had left memory.
+                return new Extent(forgotten, segments, forgottenS, in.getLong(), in.getLong());
             }
             return forgotten < 0
                     ? WHOLE.forSnapshot(forgotten, segments)
-                    : new Extent(forgotten, segments, UNKNOWN_S, forgotten, UNKNOWN_S, UNKNOWN_S);
+                    : new Extent(forgotten, segments, UNKNOWN_S, UNKNOWN_S, UNKNOWN_S);
         } catch (IOException e) {
             throw DamagedFileException.of(file, e);
         }
@@ -64,7 +59,7 @@ record Extent(
     void write(Path folder) throws IOException {
         ByteBuffer out = ByteBuffer.allocate(BYTES).order(ByteOrder.LITTLE_ENDIAN);
         out.putInt(FORMAT).putLong(forgottenThrough).putLong(segments).putLong(forgottenThroughS);
-        out.putLong(onDiskThrough).putLong(rememberedSinceS).putLong(upgradedAtS);
+        out.putLong(forgottenThrough).putLong(rememberedSinceS).putLong(upgradedAtS);
         Checksums.seal(out.array(), 0, BYTES, Checksums.UNNUMBERED);
         Files.write(folder.resolve(FILE_NAME), out.array(), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     }
@@ -80,15 +75,8 @@ record Extent(
                 forgottenThrough,
                 segments,
                 forgottenThroughS == UNKNOWN_S ? boundS : forgottenThroughS,
-                onDiskThrough,
                 rememberedSinceS == UNKNOWN_S ? boundS : rememberedSinceS,
                 logTimeS);
-    }
-
-    /** After the generations up to that one have left memory. */
-    Extent leftMemory(Segment.End end) {
-        long throughIndex = Math.max(onDiskThrough, end.index());
-        return new Extent(forgottenThrough, 0, forgottenThroughS, throughIndex, rememberedSinceS, upgradedAtS);
     }
 
     /** After the generations up to that one, which had no event later than that time, are forgotten. */
@@ -97,32 +85,17 @@ record Extent(
                 end.index(),
                 0,
                 Math.max(forgottenThroughS, latestS),
-                Math.max(onDiskThrough, end.index()),
                 Math.max(rememberedSinceS, end.closedAtS()),
                 upgradedAtS);
     }
 
-    /** Takes over what a replica's own folder knows that its snapshot does not. */
-    Extent with(Extent cached) {
-        long throughIndex = Math.max(onDiskThrough, cached.onDiskThrough);
-        return new Extent(forgottenThrough, 0, forgottenThroughS, throughIndex, rememberedSinceS, upgradedAtS);
-    }
-
     /** Without what it says of later log indexes. If those were forgotten, the log must give all of them again. */
     Extent through(long logIndex) {
-        return forgottenThrough > logIndex
-                ? WHOLE
-                : new Extent(
-                        forgottenThrough,
-                        segments,
-                        forgottenThroughS,
-                        Math.min(onDiskThrough, logIndex),
-                        rememberedSinceS,
-                        upgradedAtS);
+        return forgottenThrough > logIndex ? WHOLE : this;
     }
 
     Extent forSnapshot(long logIndex, long count) {
         long forgotten = Math.min(forgottenThrough, logIndex);
-        return new Extent(forgotten, count, forgottenThroughS, onDiskThrough, rememberedSinceS, upgradedAtS);
+        return new Extent(forgotten, count, forgottenThroughS, rememberedSinceS, upgradedAtS);
     }
 }

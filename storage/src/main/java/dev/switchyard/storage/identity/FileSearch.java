@@ -5,22 +5,21 @@ import dev.switchyard.core.partition.IdentityLookup;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The reads that settle which identities of one run are in the store's files. */
 final class FileSearch implements IdentityLookup.Search {
-    private record Read(Haystack where, int identity, long high, int low) {}
+    private record Read(Volume where, int identity, long high, int low) {}
 
     private final List<Read> reads = new ArrayList<>();
     private final boolean[] hits;
-    /** Found in memory, so not swept and never reported: a claim may be dropped while the search waits. */
-    private final boolean[] skipped;
-
     private final long throughSerial;
     private final long retirements;
     private final LongSupplier nanoTime;
-    private @Nullable Sweep sweep;
+    private BooleanSupplier outdated = () -> false;
+    private boolean givenUp;
     private long nanos;
     private @Nullable UncheckedIOException failure;
 
@@ -31,20 +30,17 @@ final class FileSearch implements IdentityLookup.Search {
     FileSearch(int identities, long throughSerial, long retirements, LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
         hits = new boolean[identities];
-        skipped = new boolean[identities];
         this.throughSerial = throughSerial;
         this.retirements = retirements;
     }
 
-    void add(Haystack where, Fingerprints all, int identity) {
+    void add(Volume where, Fingerprints all, int identity) {
         reads.add(new Read(where, identity, all.high(identity), (int) all.low(identity)));
     }
 
-    /** It follows the reads, so an identity that they find costs it nothing. */
-    void add(Sweep wanted, boolean[] found) {
-        sweep = wanted;
-        System.arraycopy(found, 0, hits, 0, hits.length);
-        System.arraycopy(found, 0, skipped, 0, hits.length);
+    /** Has {@link #run} stop as soon as a new search would be far shorter. */
+    void giveUpOnce(BooleanSupplier condition) {
+        outdated = condition;
     }
 
     int identities() {
@@ -62,18 +58,19 @@ final class FileSearch implements IdentityLookup.Search {
     @Override
     public void run() {
         try (OpenFiles files = new OpenFiles()) {
-            read(files);
-            if (sweep != null) {
-                sweep.run(hits, files);
-            }
+            read(files, outdated);
         } catch (UncheckedIOException e) {
             failure = e;
         }
     }
 
-    void read(OpenFiles files) {
+    void read(OpenFiles files, BooleanSupplier stop) {
         long startNanos = nanoTime.getAsLong();
         for (Read read : reads) {
+            if (stop.getAsBoolean()) {
+                givenUp = true;
+                return;
+            }
             hits[read.identity] = hits[read.identity] || read.where.contains(read.high, read.low, files);
         }
         nanos = nanoTime.getAsLong() - startNanos;
@@ -92,12 +89,12 @@ final class FileSearch implements IdentityLookup.Search {
         if (failure != null && retirementsNow == retirements) {
             throw failure;
         }
-        return failure == null;
+        return failure == null && !givenUp;
     }
 
     void report(boolean[] found) {
         for (int i = 0; i < hits.length; i++) {
-            found[i] |= hits[i] && !skipped[i];
+            found[i] |= hits[i];
         }
     }
 }

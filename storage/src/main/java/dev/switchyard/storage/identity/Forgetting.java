@@ -6,9 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** Decides what leaves a store's memory and its disk, oldest first, and keeps the record of what has. */
+/** Decides what a store forgets, oldest first, and keeps the record of it. */
 final class Forgetting {
     private static final int GENERATIONS_FOR_A_RATE = 4;
+    /** A node works through them twice a second. */
+    private static final int MOST_PARTS = 400;
 
     private final Settings settings;
     private final Volumes volumes;
@@ -84,27 +86,6 @@ final class Forgetting {
         retire(volumes.forget(oldest));
     }
 
-    /** One volume a generation keeps up with the growth, and leaves the node time to say that it is enough. */
-    void spill(Allowance allowance) {
-        if (!extent.isDated() || volumes.tabled().isEmpty() || volumes.onDisk().size() >= allowance.spillUpTo()) {
-            return;
-        }
-        Volume oldest = volumes.tabled().get(0);
-        Segment.End end = oldest.last().generationEnd();
-        if (end != null) {
-            oldest.close();
-            oldest.segments().forEach(Segment::dropDirectory);
-            volumes.changed();
-            extent = extent.leftMemory(end);
-            retire(List.of());
-        }
-    }
-
-    /** Also before a start has loaded the others. */
-    boolean staysOnDisk(Volume volume) {
-        return !volume.isInMemory() && endOf(volume.last()).index() <= extent.onDiskThrough();
-    }
-
     /** Records the extent, and deletes the files. */
     void retire(List<Path> unneeded) {
         unneeded.forEach(files::close);
@@ -115,15 +96,18 @@ final class Forgetting {
         List<Holdings.Part> parts = new ArrayList<>();
         long recentS = GENERATIONS_FOR_A_RATE * settings.flushS();
         long recent = 0;
-        int depth = (int) volumes.all().stream().filter(this::staysOnDisk).count();
-        for (Volume volume : volumes.all()) {
-            for (Segment segment : volume.segments()) {
-                Segment.End end = segment.generationEnd();
-                long ageS = end == null ? 0 : served - end.keepThrough() + settings.latenessS();
-                parts.add(new Holdings.Part(ageS, segment.count(), depth));
-                recent += end != null && end.closedAtS() > timeS - recentS && ageS <= recentS ? segment.count() : 0;
+        List<Segment> segments = Volume.segmentsOf(volumes.all());
+        long gathered = 0;
+        for (int i = 0; i < segments.size(); i++) {
+            Segment segment = segments.get(i);
+            Segment.End end = segment.generationEnd();
+            long ageS = end == null ? 0 : served - end.keepThrough() + settings.latenessS();
+            recent += end != null && end.closedAtS() > timeS - recentS && ageS <= recentS ? segment.count() : 0;
+            gathered += segment.count();
+            if (gathered >= volumes.entries() / MOST_PARTS || i == segments.size() - 1) {
+                parts.add(new Holdings.Part(ageS, gathered));
+                gathered = 0;
             }
-            depth = Math.max(0, depth - 1);
         }
         double eventsPerS = (double) recent / recentS;
         // Times that an older release did not store are known once the partition has had a leader.

@@ -17,11 +17,6 @@ public record Holdings(List<Part> parts, double eventsPerS, long rememberedSince
      * Identities that are forgotten together.
      *
      * @param ageS they go once this passes the span to remember. Outages do not count.
-     * @param depth 0 in memory, 1 in the newest volume on disk, 2 in the one before it, and so on
      */
-    public record Part(long ageS, long identities, int depth) {}
-
-    public int volumesOnDisk() {
-        return parts.isEmpty() ? 0 : parts.get(0).depth();
-    }
+    public record Part(long ageS, long identities) {}
 }

@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IdentitySnapshot implements AutoCloseable {
     private final List<Segment> segments;
-    private final List<Path> tagFiles;
+    private final List<Path> indexes;
     private final Extent extent;
     private final SegmentWriter writer;
 
-    IdentitySnapshot(List<Segment> segments, List<Path> tagFiles, Extent extent, SegmentWriter writer) {
+    IdentitySnapshot(List<Segment> segments, List<Path> indexes, Extent extent, SegmentWriter writer) {
         this.segments = segments;
-        this.tagFiles = tagFiles;
+        this.indexes = indexes;
         this.extent = extent;
         this.writer = writer;
         writer.hold();
@@ -30,7 +30,7 @@ public final class IdentitySnapshot implements AutoCloseable {
         for (Segment segment : segments) {
             segment.linkInto(flatFolder);
         }
-        for (Path file : tagFiles) {
+        for (Path file : indexes) {
             Files.createLink(flatFolder.resolve(file.getFileName()), file);
         }
         extent.write(flatFolder);

@@ -24,7 +24,7 @@ record Overreach(long snapshotIndex, long throughIndex) {
             if (endIndex(volume.last()) == snapshotIndex) {
                 List<List<Segment>> groups =
                         volume.segments().stream().map(List::of).toList();
-                return new Rebuild(List.of(volume), groups, later);
+                return new Rebuild(List.of(volume), groups, later, volume.isIndexed());
             }
         }
         return null;

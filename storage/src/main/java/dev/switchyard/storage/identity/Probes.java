@@ -12,8 +12,7 @@ final class Probes {
     private static final int BATCH = 256;
 
     interface Matches {
-        /** @param place that of the tag in the table */
-        void accept(int identity, int table, int place);
+        void accept(int identity, int table);
     }
 
     private final int[] identityOf = new int[BATCH];
@@ -27,16 +26,9 @@ final class Probes {
     private int touched;
 
     /** @param places of the identities to look up */
-    void find(
-            Fingerprints identities,
-            int[] places,
-            int count,
-            TagTable[] tables,
-            int firstTable,
-            int endTable,
-            Matches matches) {
+    void find(Fingerprints identities, int[] places, int count, TagTable[] tables, int firstTable, Matches matches) {
         int pending = 0;
-        for (int table = firstTable; table < endTable; table++) {
+        for (int table = firstTable; table < tables.length; table++) {
             TagTable searched = tables[table];
             for (int k = 0; k < count; k++) {
                 identityOf[pending] = places[k];
@@ -58,7 +50,7 @@ final class Probes {
         }
         for (int k = 0; k < pending; k++) {
             TagTable table = tables[tableOf[k]];
-            addresses[k] = table.tagAddress(TagTable.place(table.bases(), buckets[k], (char) bounds[k]));
+            addresses[k] = table.tagAddress(table.place(buckets[k], (char) bounds[k]));
         }
         int sum = 0;
         for (int k = 0; k < pending; k++) {
@@ -75,10 +67,11 @@ final class Probes {
     }
 
     private void report(int k, int count, long high, TagTable table, Matches matches) {
-        int first = TagTable.place(table.bases(), buckets[k], (char) bounds[k]);
+        int first = table.place(buckets[k], (char) bounds[k]);
         for (int place = first; place < first + count; place++) {
             if (UNSAFE.getChar(table.tagAddress(place)) == TagTable.tag(high)) {
-                matches.accept(identityOf[k], tableOf[k], place);
+                matches.accept(identityOf[k], tableOf[k]);
+                return;
             }
         }
     }

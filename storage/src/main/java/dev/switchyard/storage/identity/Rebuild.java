@@ -9,19 +9,21 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes one volume out of some adjacent ones, from their segments. Each table in memory costs a look-up two cache misses, and
- * each file costs every snapshot a link.
+ * Makes some adjacent volumes anew, from their segments. Each table costs memory, each index costs every look-up a cache
+ * miss, and each file costs every snapshot a link.
  *
  * @param groups their segments. Those of one group become one file.
  * @param without their identities are taken out of the last group, for an {@link Overreach}
+ * @param indexed whether the result is one volume with an index, or one with a table for each segment
  */
-record Rebuild(List<Volume> old, List<List<Segment>> groups, List<Segment> without) {
-    /** Bounds what look-ups cost a new leader until it has a {@link Screen}. */
-    private static final int MOST_TABLES = 32;
+record Rebuild(List<Volume> old, List<List<Segment>> groups, List<Segment> without, boolean indexed) {
+    /** These two bound what a start must read, and what look-ups cost a new leader until it has a {@link Screen}. */
+    private static final int MOST_TABLES = 256;
 
-    private static final int FEW_TABLES = 20;
-    /** A volume leaves memory as a whole, so it is kept to a share of the store, unless it is small anyway. */
-    private static final int SHARE = 6;
+    private static final int MOST_TABLED_ENTRIES = 1 << 28;
+    private static final int MOST_INDEXES = 32;
+    /** An index is kept until its last segment is forgotten, so it is kept to a share of the store, unless it is small anyway. */
+    private static final int SHARE = 12;
 
     private static final int MOST_ENTRIES = 1 << 30;
     private static final int TINY_ENTRIES = 1 << 13;
@@ -33,8 +35,14 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups, List<Segment> witho
     /** Segments that are not tiny are left until a node with a replica of every log would have this many. */
     private static final int MANY_FILES_OF_ALL_LOGS = 6000;
 
-    private Rebuild(List<Volume> old, List<List<Segment>> groups) {
-        this(old, groups, List.of());
+    private static Rebuild indexing(List<Volume> old) {
+        return new Rebuild(
+                List.copyOf(old), Volume.segmentsOf(old).stream().map(List::of).toList(), List.of(), true);
+    }
+
+    /** How many identities a new index gets. A log that is busier than the node's others needs larger ones. */
+    static long volumeEntries(Volumes volumes, MemoryShare share) {
+        return Math.min(MOST_TABLED_ENTRIES, Math.max(share.volumeEntries(), volumes.entries() / MemoryShare.VOLUMES));
     }
 
     /**
@@ -42,37 +50,54 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups, List<Segment> witho
      *
      * @param served tells which volumes {@code lateness} no longer needs
      */
-    static @Nullable Rebuild next(Volumes volumes, SnapshotPoints points, long served, int logs) {
-        long files = volumes.segments().count();
+    static @Nullable Rebuild next(Volumes volumes, SnapshotPoints points, long served, int logs, long volumeEntries) {
+        List<Volume> all = volumes.all();
+        for (int from = 0, end; from < all.size(); from = Math.max(end, from + 1)) {
+            end = endOfUnindexed(all, from, volumeEntries);
+            List<Volume> run = all.subList(from, end);
+            boolean enclosed = end < all.size() && all.get(end).isIndexed();
+            if (all.get(from).isDamaged()) {
+                return indexing(List.of(all.get(from)));
+            } else if (!run.isEmpty()
+                    && (enclosed || run.size() == MOST_TABLES || Volume.entries(run) >= volumeEntries)) {
+                return indexing(run);
+            }
+        }
+        int files = volumes.segmentCount();
         boolean many = files > MANY_FILES_OF_ALL_LOGS / logs;
         Predicate<Volume> hasSmallFiles = volume -> !volume.isFresh()
                 && volume.entries() / volume.segments().size()
                         < (many && volume.last().isExpiredAt(served) ? SMALL_ENTRIES : TINY_ENTRIES);
-        Rebuild join = files > FEW_FILES ? joiningFiles(volumes.all(), points, hasSmallFiles) : null;
-        return join == null && hasTooManyTables(volumes.tabled()) ? mergingTables(volumes) : join;
+        Rebuild join = files > FEW_FILES ? joiningFiles(all, points, hasSmallFiles) : null;
+        return join == null && volumes.indexed().size() > MOST_INDEXES ? mergingIndexes(volumes) : join;
     }
 
-    /** With a little over twice the root of the number of segments, each is merged only once. */
-    private static boolean hasTooManyTables(List<Volume> tabled) {
-        return tabled.size() > FEW_TABLES
-                && tabled.size()
-                        > Math.min(
-                                MOST_TABLES,
-                                2.3 * Math.sqrt(Volume.segmentsOf(tabled).size()));
+    /** Of as many volumes without an index as one index should take. */
+    static int endOfUnindexed(List<Volume> all, int from, long volumeEntries) {
+        int end = from;
+        for (long entries = 0;
+                end < Math.min(all.size(), from + MOST_TABLES) && entries < Math.max(1, volumeEntries);
+                end++) {
+            if (all.get(end).isIndexed() || all.get(end).isFresh()) {
+                break;
+            }
+            entries += all.get(end).entries();
+        }
+        return end;
     }
 
     /**
-     * The run whose largest table grows most, so that no identity is read often. Among runs that are about as good it
-     * takes the oldest, which leaves no small table between two large ones.
+     * The run whose largest index grows most, so that no identity is read often. Among runs that are about as good it
+     * takes the oldest, which leaves no small index between two large ones.
      */
-    private static @Nullable Rebuild mergingTables(Volumes volumes) {
+    private static @Nullable Rebuild mergingIndexes(Volumes volumes) {
         List<Volume> all = volumes.all();
-        long mostEntries = Math.max(SMALL_ENTRIES, Math.min(MOST_ENTRIES, volumes.entriesInMemory() / SHARE));
+        long mostEntries = Math.max(SMALL_ENTRIES, Math.min(MOST_ENTRIES, volumes.entries() / SHARE));
         List<Volume> best = List.of();
         int bestFrom = -1;
         double bestGain = 0;
         for (int from = 0; from < all.size(); from++) {
-            int longest = all.get(from).table() == null ? from : endOfRun(all, from, mostEntries, v -> !v.isFresh());
+            int longest = endOfRun(all, from, mostEntries, Volume::isIndexed);
             long entries = all.get(from).entries();
             long largest = entries;
             for (int last = from + 1; last < longest; last++) {
@@ -86,10 +111,7 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups, List<Segment> witho
                 }
             }
         }
-        return best.isEmpty()
-                ? null
-                : new Rebuild(
-                        best, Volume.segmentsOf(best).stream().map(List::of).toList());
+        return best.isEmpty() ? null : indexing(best);
     }
 
     /** The first run that would leave far fewer files. */
@@ -105,15 +127,15 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups, List<Segment> witho
                     first += groups.get(groups.size() - 1).size()) {
                 groups.add(segments.subList(first, endOfGroup(segments, first, points)));
             }
-            boolean enough = segments.size() >= LEAST_JOINED || entries(run) > SMALL_ENTRIES;
+            boolean enough = segments.size() >= LEAST_JOINED || Volume.entries(run) > SMALL_ENTRIES;
             if (enough && 2 * groups.size() <= segments.size()) {
-                return new Rebuild(run, groups);
+                return new Rebuild(run, groups, List.of(), run.get(0).isIndexed());
             }
         }
         return null;
     }
 
-    /** A run is all in memory or all on disk, and one table can name its segments. Only its first volume may be too large. */
+    /** All or none of a run are indexed, and one index can name its segments. Only its first volume may be too large. */
     private static int endOfRun(List<Volume> all, int from, long mostEntries, Predicate<Volume> fit) {
         long entries = 0;
         int segments = 0;
@@ -122,8 +144,8 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups, List<Segment> witho
             entries += volume.entries();
             segments += volume.segments().size();
             if (!fit.test(volume)
-                    || volume.isInMemory() != all.get(from).isInMemory()
-                    || segments > TagFile.STAMPS
+                    || volume.isIndexed() != all.get(from).isIndexed()
+                    || segments > IndexFile.STAMPS
                     || (end > from && entries > mostEntries)) {
                 return end;
             }
@@ -149,18 +171,8 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups, List<Segment> witho
         return end;
     }
 
-    private static long entries(List<Volume> volumes) {
-        return volumes.stream().mapToLong(Volume::entries).sum();
-    }
-
-    /** A table with its stamps. */
-    long memoryBytes() {
-        return entries(old) * 13 / 4;
-    }
-
     /** On any thread, while nothing is forgotten. */
-    Volume run(SegmentWriter writer) throws IOException {
-        boolean onDisk = !old.get(0).isInMemory();
+    List<Volume> run(double filterBits, SegmentWriter writer) throws IOException {
         List<Segment> segments = new ArrayList<>();
         for (List<Segment> group : groups) {
             List<Segment> unwanted = segments.size() == groups.size() - 1 ? without : List.of();
@@ -169,12 +181,7 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups, List<Segment> witho
         if (!without.isEmpty() || groups.stream().anyMatch(group -> group.size() > 1)) {
             writer.syncFolder();
         }
-        Volume built = Volume.build(segments, writer);
-        if (onDisk) {
-            // A leader's screen knows nothing of it, so it must not return to memory.
-            built.close();
-        }
-        return built;
+        return indexed ? List.of(Volume.indexed(segments, filterBits, writer)) : Volume.tabled(segments);
     }
 
     /** It is synced, since the files that it replaces may have been. */

@@ -108,13 +108,13 @@ record Recovered(
             overreach = new Overreach(snapshotIndex, cut.storedEnd().index());
             extent = extent.through(snapshotIndex);
         }
-        List<TagFile> tags = new ArrayList<>(readable(folder, TagFile.FILE_PREFIX, TagFile::open));
+        List<IndexFile> indexes = new ArrayList<>(readable(folder, IndexFile.FILE_PREFIX, IndexFile::open));
         if (snapshot != null) {
-            tags.addAll(readable(snapshot, TagFile.FILE_PREFIX, TagFile::open));
+            indexes.addAll(readable(snapshot, IndexFile.FILE_PREFIX, IndexFile::open));
         }
         extent.write(folder);
         List<Segment> segments = gather(chain, folder);
-        List<Volume> volumes = StoredVolumes.match(segments, tags, folder);
+        List<Volume> volumes = StoredVolumes.match(segments, indexes, folder);
         long chained = chain.isEmpty() ? -1 : chain.get(chain.size() - 1).end().index();
         return new Recovered(
                 volumes, extent, Math.max(chained, Math.max(snapshotIndex, extent.forgottenThrough())), overreach);
@@ -135,7 +135,7 @@ record Recovered(
             return cached;
         }
         boolean datable = cached.isDated() && !promised.isDated();
-        return (datable ? promised.dated(cached.upgradedAtS(), latenessS) : promised).with(cached);
+        return (datable ? promised.dated(cached.upgradedAtS(), latenessS) : promised).forSnapshot(snapshotIndex, 0);
     }
 
     /**

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
- * A leader's Bloom filter of every identity in memory. It clears nearly all new events with one cache miss, where each
- * volume would take two. It can neither grow nor forget, so it is built again from the files when it is worn.
+ * A leader's Bloom filter of the identities that are in no index. It clears nearly all new events with one cache miss, where each
+ * table would take two. It can neither grow nor forget, so it is built again from the files when it is worn.
  *
  * <pre>
  * line  words of the filter:7x8  heads of {@link Chains}:2x4
@@ -66,6 +66,10 @@ final class Screen implements AutoCloseable {
 
     long memoryBytes() {
         return memory.bytes();
+    }
+
+    long entries() {
+        return entries;
     }
 
     boolean hasFewerBitsEach(int bits) {

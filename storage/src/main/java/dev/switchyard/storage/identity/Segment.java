@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A file of fingerprints that never change: a generation, part of a large one, or several small ones. Any thread may read it. */
-final class Segment implements Haystack {
+final class Segment {
     static final String FILE_PREFIX = "ids-";
 
     /** What {@code closeGeneration} was given. An older release stored no {@code closedAtS}. */
@@ -121,10 +121,6 @@ final class Segment implements Haystack {
         return held == null ? 0 : (long) held.length * Integer.BYTES;
     }
 
-    long fileBytes() {
-        return header.format().position(header, header.blocks(), header.count());
-    }
-
     /** A look-up then takes two reads instead of one. */
     void dropDirectory() {
         directory = null;
@@ -162,8 +158,7 @@ final class Segment implements Haystack {
         return retired;
     }
 
-    @Override
-    public boolean contains(long high, int low, OpenFiles files) {
+    boolean contains(long high, int low, OpenFiles files) {
         SegmentFormat format = header.format();
         int block = SegmentFormat.block(high, header.blocks());
         try {

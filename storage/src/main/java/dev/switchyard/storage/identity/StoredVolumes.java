@@ -13,17 +13,17 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Pairs the segments that a start has found with the stored tables that cover them. */
+/** Pairs the segments that a start has found with the indexes that cover them. */
 final class StoredVolumes {
-    /** A table that has a segment under that stamp. */
-    private record Place(TagFile file, int stamp) {}
+    /** An index that has a segment under that stamp. */
+    private record Place(IndexFile file, int stamp) {}
 
     private StoredVolumes() {}
 
-    /** Leaves the folder with exactly the tag files of the result. A segment that none covers is a volume by itself. */
-    static List<Volume> match(List<Segment> segments, List<TagFile> files, Path folder) throws IOException {
+    /** Leaves the folder with exactly the indexes of the result. A segment that none covers is a volume by itself. */
+    static List<Volume> match(List<Segment> segments, List<IndexFile> files, Path folder) throws IOException {
         Map<Segment.Key, List<Place>> places = new HashMap<>();
-        for (TagFile file : files) {
+        for (IndexFile file : files) {
             for (int stamp = 0; stamp < file.segments().size(); stamp++) {
                 places.computeIfAbsent(file.segments().get(stamp), key -> new ArrayList<>())
                         .add(new Place(file, stamp));
@@ -48,15 +48,18 @@ final class StoredVolumes {
             volumes.add(volume);
             from += volume.segments().size();
         }
-        for (Path file : Folders.list(folder, TagFile.FILE_PREFIX)) {
+        for (Path file : Folders.list(folder, IndexFile.FILE_PREFIX)) {
             if (!used.contains(file.getFileName())) {
                 Files.delete(file);
             }
         }
+        for (Path file : Folders.list(folder, IndexFile.OLD_PREFIX)) {
+            Files.delete(file);
+        }
         return volumes;
     }
 
-    /** How many of the segments, from the first on, the table has. */
+    /** How many of the segments, from the first on, the index has. */
     private static int covered(Place place, List<Segment> segments) {
         List<Segment.Key> keys = place.file.segments();
         int count = 0;
@@ -68,7 +71,7 @@ final class StoredVolumes {
     }
 
     private static Volume stored(Place place, List<Segment> segments, Path folder) throws IOException {
-        TagFile file = place.file;
+        IndexFile file = place.file;
         Path own = folder.resolve(file.path().getFileName());
         if (!own.equals(file.path())) {
             Files.deleteIfExists(own);

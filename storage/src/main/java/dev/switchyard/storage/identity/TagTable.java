@@ -3,7 +3,7 @@ package dev.switchyard.storage.identity;
 import static org.agrona.UnsafeAccess.UNSAFE;
 
 /**
- * A 16-bit tag for each fingerprint of a volume, sorted into buckets, outside the heap. It never leaves one out, and names
+ * A 16-bit tag for each fingerprint of a segment, sorted into buckets, outside the heap. It never leaves one out, and names
  * a wrong one for about one look-up in eight thousand.
  *
  * <pre>
@@ -37,11 +37,11 @@ final class TagTable implements AutoCloseable {
         tags = directory + tagOffset(buckets, 0);
     }
 
-    static int groups(int buckets) {
+    private static int groups(int buckets) {
         return 1 + (buckets >> GROUP_BITS);
     }
 
-    static long tagOffset(int buckets, int place) {
+    private static long tagOffset(int buckets, int place) {
         return (buckets + 1L + place) * Character.BYTES;
     }
 
@@ -50,7 +50,7 @@ final class TagTable implements AutoCloseable {
     }
 
     /** The place of a bucket's first tag, from its entry in the directory. */
-    static int place(int[] bases, int bucket, char lowBits) {
+    int place(int bucket, char lowBits) {
         int base = bases[bucket >> GROUP_BITS];
         return base + (char) (lowBits - base);
     }
@@ -61,10 +61,6 @@ final class TagTable implements AutoCloseable {
 
     int buckets() {
         return buckets;
-    }
-
-    int[] bases() {
-        return bases;
     }
 
     long memoryBytes() {

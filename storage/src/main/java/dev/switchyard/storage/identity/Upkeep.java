@@ -2,9 +2,7 @@ package dev.switchyard.storage.identity;
 
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -15,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Loads and rebuilds a store's volumes, and builds its screens, on other threads, one job at a time.
- * Nothing may be forgotten or leave memory while it is busy.
+ * Nothing may be forgotten while it is busy.
  */
 final class Upkeep {
     private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
@@ -98,29 +96,30 @@ final class Upkeep {
         due = !failing;
     }
 
-    void startNext(SnapshotPoints points, long closedThrough, long served, int logs) {
+    void startNext(
+            SnapshotPoints points, long closedThrough, long served, int logs, long volumeEntries, double filterBits) {
         if (running != null || paused) {
             return;
         }
-        Screens.Plan plan = screens.advance(() -> closed);
+        Screens.Plan plan = screens.advance(volumeEntries, () -> closed);
         if (plan != null) {
             start(() -> screen(plan), plan.memoryBytes(), background);
         } else if (overreach != null) {
             if (due
                     && closedThrough >= overreach.throughIndex()
                     && volumes.all().stream().noneMatch(Volume::isFresh)) {
-                startMending(overreach.mend(volumes));
+                startMending(overreach.mend(volumes), filterBits);
             }
         } else if (due) {
             due = false;
-            Rebuild rebuild = Rebuild.next(volumes, points, served, logs);
+            Rebuild rebuild = Rebuild.next(volumes, points, served, logs, volumeEntries);
             if (rebuild != null) {
-                start(() -> replacing(rebuild.old(), List.of(rebuild.run(writer))), rebuild.memoryBytes(), background);
+                start(() -> replacing(rebuild.old(), rebuild.run(filterBits, writer)), 0, background);
             }
         }
     }
 
-    private void startMending(@Nullable Rebuild rebuild) {
+    private void startMending(@Nullable Rebuild rebuild, double filterBits) {
         if (rebuild == null) {
             overreach = null;
             return;
@@ -128,7 +127,7 @@ final class Upkeep {
         due = false;
         start(
                 () -> {
-                    Result mended = replacing(rebuild.old(), List.of(rebuild.run(writer)));
+                    Result mended = replacing(rebuild.old(), rebuild.run(filterBits, writer));
                     return new Result(
                             () -> {
                                 mended.adopt.run();
@@ -136,7 +135,7 @@ final class Upkeep {
                             },
                             mended.free);
                 },
-                rebuild.memoryBytes(),
+                0,
                 background);
     }
 
@@ -149,28 +148,16 @@ final class Upkeep {
         return new Result(() -> retire.accept(volumes.replace(old, rebuilt)), () -> rebuilt.forEach(Volume::close));
     }
 
-    /**
-     * Makes the volumes that a start has found searchable: the executor gets the slow part.
-     *
-     * @param onDiskThrough the log index up to which they stay on disk
-     */
-    void startLoad(List<Volume> found, long onDiskThrough, Executor executor) {
-        start(() -> load(found, onDiskThrough), 0, executor);
+    /** Makes the volumes that a start has found searchable: the executor gets the slow part. */
+    void startLoad(List<Volume> found, long volumeEntries, Executor executor) {
+        start(() -> load(found, volumeEntries), 0, executor);
     }
 
-    private Result load(List<Volume> found, long onDiskThrough) {
-        List<Volume> old = found.stream()
-                .dropWhile(volume ->
-                        Objects.requireNonNull(volume.last().generationEnd()).index() <= onDiskThrough)
+    private Result load(List<Volume> found, long volumeEntries) {
+        List<Result> parts = Loading.of(found, volumeEntries, writer, () -> closed).stream()
+                .map(part -> replacing(part.old(), part.made()))
                 .toList();
-        List<Volume> loaded = new ArrayList<>();
-        try {
-            old.stream().takeWhile(volume -> !closed).forEach(volume -> volume.load(loaded::add));
-        } catch (RuntimeException e) {
-            loaded.forEach(Volume::close);
-            throw e;
-        }
-        return old.isEmpty() ? new Result(() -> {}, () -> {}) : replacing(old, loaded);
+        return new Result(() -> parts.forEach(part -> part.adopt.run()), () -> parts.forEach(part -> part.free.run()));
     }
 
     private void start(Callable<Result> job, long memoryBytes, Executor executor) {

@@ -1,22 +1,20 @@
 package dev.switchyard.storage.identity;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * A run of segments with one table of tags, which is built at once and never changes. While the table is in memory it is
- * searched for every event, and after that the volume is searched on disk, by a {@link Sweep}.
+ * Segments that are searched together. A new segment is a volume by itself, with a {@link TagTable}, which costs next to
+ * nothing to make. Later a run of them gets an {@link IndexFile}, whose {@link Filter} takes far less memory.
  */
-final class Volume implements Haystack, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(Volume.class);
-
-    /** A stored table may name segments that this replica no longer has. */
+final class Volume implements AutoCloseable {
+    /** An index may name segments that this replica no longer has. */
     private final List<@Nullable Segment> byStamp;
 
     private final List<Segment> segments = new ArrayList<>();
@@ -25,18 +23,17 @@ final class Volume implements Haystack, AutoCloseable {
 
     private volatile @Nullable TagTable built;
     private @Nullable TagTable table;
-    /** Null if it has a single segment, which is its own index on disk. */
-    private final @Nullable TagFile file;
-
+    private final @Nullable IndexFile index;
+    private final @Nullable OffHeap[] layers = new OffHeap[Filter.LAYERS];
+    private volatile boolean damaged;
     private long entries;
-    private long afterIndex;
 
-    private Volume(List<@Nullable Segment> byStamp, @Nullable TagTable table, @Nullable TagFile file) {
+    private Volume(List<@Nullable Segment> byStamp, @Nullable TagTable table, @Nullable IndexFile index) {
         this.byStamp = byStamp;
         this.table = table;
-        this.file = file;
+        this.index = index;
         byStamp.stream().filter(Objects::nonNull).forEach(segments::add);
-        recount();
+        entries = Segment.entries(segments);
     }
 
     static Volume fresh(Segment segment, List<Chunk> chunks, SegmentWriter writer) {
@@ -46,36 +43,49 @@ final class Volume implements Haystack, AutoCloseable {
         return volume;
     }
 
-    /** It cannot be searched until it is {@link #load}ed, unless it stays on disk. */
-    static Volume found(List<@Nullable Segment> byStamp, @Nullable TagFile file) {
-        return new Volume(byStamp, null, file);
+    /** One without an index cannot be searched, so a start replaces it. */
+    static Volume found(List<@Nullable Segment> byStamp, @Nullable IndexFile index) {
+        return new Volume(byStamp, null, index);
     }
 
-    private static Volume of(Segment segment) {
-        return new Volume(new ArrayList<>(List.of(segment)), TableSort.of(List.of(segment), null), null);
-    }
-
-    /** Reads and checks the segments, and stores their table, on any thread. */
-    static Volume build(List<Segment> segments, SegmentWriter writer) throws IOException {
-        if (segments.size() == 1) {
-            return of(segments.get(0));
-        }
-        OffHeap stamps = OffHeap.unset(Segment.entries(segments));
+    /** Reads and checks the segments, and makes a volume of each, on any thread. */
+    static List<Volume> tabled(List<Segment> segments) {
+        List<Volume> made = new ArrayList<>();
         try {
-            TagTable table = TableSort.of(segments, stamps);
-            try {
-                return new Volume(new ArrayList<>(segments), table, TagFile.write(table, stamps, segments, writer));
-            } catch (IOException e) {
-                table.close();
-                throw e;
-            }
-        } finally {
-            stamps.free();
+            segments.forEach(each -> made.add(new Volume(new ArrayList<>(List.of(each)), TableSort.of(each), null)));
+            return made;
+        } catch (RuntimeException e) {
+            made.forEach(Volume::close);
+            throw e;
         }
+    }
+
+    /** Reads and checks the segments, and stores their index, on any thread. It holds about so much of its filter. */
+    static Volume indexed(List<Segment> segments, double bitsEach, SegmentWriter writer) throws IOException {
+        IndexFile index = IndexWriter.write(segments, writer);
+        segments.forEach(Segment::dropDirectory);
+        Volume volume = new Volume(new ArrayList<>(segments), null, index);
+        double wanted = bitsEach * index.entries() / Byte.SIZE / index.filter().layerBytes();
+        try {
+            for (int layer = 0; layer < Math.min(Filter.LAYERS, wanted); layer++) {
+                volume.layers[layer] = index.readLayer(layer);
+            }
+        } catch (UncheckedIOException e) {
+            // Filters asks for the rest again, and deals with the cause.
+        }
+        return volume;
     }
 
     static List<Segment> segmentsOf(List<Volume> volumes) {
         return volumes.stream().flatMap(volume -> volume.segments.stream()).toList();
+    }
+
+    static long entries(List<Volume> volumes) {
+        return volumes.stream().mapToLong(volume -> volume.entries).sum();
+    }
+
+    long entries() {
+        return entries;
     }
 
     /** Those that are remembered, oldest first. */
@@ -83,27 +93,36 @@ final class Volume implements Haystack, AutoCloseable {
         return segments;
     }
 
-    long entries() {
-        return entries;
-    }
-
-    /** All its identities came after this log index. */
-    long afterIndex() {
-        return afterIndex;
-    }
-
     @Nullable
     TagTable table() {
         return table;
     }
 
-    @Nullable
-    TagFile file() {
-        return file;
+    boolean isIndexed() {
+        return index != null;
     }
 
-    boolean isInMemory() {
-        return table != null || fresh;
+    IndexFile index() {
+        return Objects.requireNonNull(index);
+    }
+
+    /** Null if that layer of its filter is not in memory. */
+    @Nullable
+    OffHeap layer(int number) {
+        return layers[number];
+    }
+
+    void setLayer(int number, @Nullable OffHeap memory) {
+        layers[number] = memory;
+    }
+
+    /** Whether its index must be made again. */
+    boolean isDamaged() {
+        return damaged;
+    }
+
+    void markDamaged() {
+        damaged = true;
     }
 
     boolean isFresh() {
@@ -135,52 +154,39 @@ final class Volume implements Haystack, AutoCloseable {
                 byStamp.set(stamp, null);
             }
         }
-        recount();
-    }
-
-    void recount() {
-        afterIndex = segments.stream()
-                .mapToLong(segment -> segment.key().afterIndex())
-                .min()
-                .orElse(-1);
         entries = Segment.entries(segments);
     }
 
     long memoryBytes() {
-        long held = table == null ? 0 : table.memoryBytes();
-        return held + segments.stream().mapToLong(Segment::memoryBytes).sum();
+        return table != null
+                ? table.memoryBytes() + last().memoryBytes()
+                : Arrays.stream(layers)
+                        .filter(Objects::nonNull)
+                        .mapToLong(OffHeap::bytes)
+                        .sum();
     }
 
-    /** The same with its table in memory, on any thread. If its file is damaged, each segment becomes a volume. */
-    void load(Consumer<Volume> loaded) {
-        if (file != null) {
+    /**
+     * Searches its files, on any thread.
+     *
+     * @throws DamagedFileException also if a segment has been deleted since the search was planned
+     */
+    boolean contains(long high, int low, OpenFiles files) {
+        return stamps(high, files).anyMatch(stamp -> {
+            Segment segment = byStamp.get(stamp);
+            return segment != null && segment.contains(high, low, files);
+        });
+    }
+
+    private IntStream stamps(long high, OpenFiles files) {
+        if (index != null) {
             try {
-                loaded.accept(new Volume(byStamp, file.load(), file));
-                return;
+                return index.stamps(high, files);
             } catch (DamagedFileException e) {
-                LOG.debug("Passing over an index: {}", e.getMessage());
+                markDamaged();
             }
         }
-        segments.forEach(segment -> loaded.accept(of(segment)));
-    }
-
-    /** Searches its files, without its table in memory. */
-    @Override
-    public boolean contains(long high, int low, OpenFiles files) {
-        return file == null
-                ? holds(0, high, low, files)
-                : file.anyMatch(high, files, place -> at(place).contains(high, low, files));
-    }
-
-    /** Where the fingerprint of a tag in its table is. */
-    Haystack at(int place) {
-        TagFile stored = file;
-        return stored == null ? this : (high, low, files) -> holds(stored.stamp(place, files), high, low, files);
-    }
-
-    private boolean holds(int stamp, long high, int low, OpenFiles files) {
-        Segment segment = byStamp.get(stamp);
-        return segment != null && segment.contains(high, low, files);
+        return IntStream.range(0, byStamp.size());
     }
 
     /** Frees its memory. It can still be searched on disk. */
@@ -191,5 +197,7 @@ final class Volume implements Haystack, AutoCloseable {
             table.close();
             table = null;
         }
+        Arrays.stream(layers).filter(Objects::nonNull).forEach(OffHeap::free);
+        Arrays.fill(layers, null);
     }
 }

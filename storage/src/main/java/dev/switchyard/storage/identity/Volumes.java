@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -11,40 +12,49 @@ import java.util.stream.Stream;
 final class Volumes implements AutoCloseable {
     private final List<Volume> all;
     private final Tail tail;
+    private final Executor background;
     private long serial;
+    private long changes;
     private long retirements;
 
     private List<Volume> fresh = List.of();
     private List<Volume> tabled = List.of();
-    private List<Volume> onDisk = List.of();
+    private List<Volume> indexed = List.of();
     private TagTable[] tables = new TagTable[0];
+    private int segmentCount;
     private long entries;
-    private long entriesInMemory;
-    private long memoryBytes;
+    private long indexedEntries;
+    private long unindexedEntries;
+    private long tableBytes;
 
-    Volumes(List<Volume> found, Tail tail) {
+    Volumes(List<Volume> found, Tail tail, Executor background) {
+        this.background = background;
         this.tail = tail;
         all = new ArrayList<>(found);
         changed();
     }
 
-    /** Call it after any change to a volume. */
-    void changed() {
+    private void changed() {
         fresh = all.stream().filter(Volume::isFresh).toList();
         tabled = all.stream().filter(volume -> volume.table() != null).toList();
-        onDisk = all.stream().filter(volume -> !volume.isInMemory()).toList();
+        indexed = all.stream().filter(Volume::isIndexed).toList();
         tables = tabled.stream().map(Volume::table).toArray(TagTable[]::new);
-        entries = all.stream().mapToLong(Volume::entries).sum();
-        entriesInMemory = inMemory().mapToLong(Volume::entries).sum();
-        memoryBytes = inMemory().mapToLong(Volume::memoryBytes).sum();
+        segmentCount = all.stream().mapToInt(volume -> volume.segments().size()).sum();
+        entries = Volume.entries(all);
+        unindexedEntries = entries - Volume.entries(indexed);
+        indexedEntries =
+                indexed.stream().mapToLong(volume -> volume.index().entries()).sum();
+        tableBytes = tabled.stream().mapToLong(Volume::memoryBytes).sum();
+        changes++;
     }
 
     List<Volume> all() {
         return all;
     }
 
-    Stream<Volume> inMemory() {
-        return all.stream().filter(Volume::isInMemory);
+    /** Rises with every change. */
+    long changes() {
+        return changes;
     }
 
     /** Those with a table in memory. */
@@ -57,29 +67,43 @@ final class Volumes implements AutoCloseable {
         return tables;
     }
 
-    List<Volume> onDisk() {
-        return onDisk;
+    List<Volume> indexed() {
+        return indexed;
     }
 
     Stream<Segment> segments() {
         return all.stream().flatMap(volume -> volume.segments().stream());
     }
 
+    int segmentCount() {
+        return segmentCount;
+    }
+
     long entries() {
         return entries;
     }
 
-    long entriesInMemory() {
-        return entriesInMemory;
+    /** With those that an index still has, though they are forgotten. */
+    long indexedEntries() {
+        return indexedEntries;
     }
 
-    long memoryBytes() {
-        return memoryBytes;
+    long unindexedEntries() {
+        return unindexedEntries;
+    }
+
+    long tableBytes() {
+        return tableBytes;
     }
 
     /** That of the newest segment that has left the tail. */
     long tabledThroughSerial() {
         return fresh.isEmpty() ? serial : fresh.get(0).last().serial() - 1;
+    }
+
+    /** That of the newest segment in any index. */
+    long indexedThroughSerial() {
+        return indexed.isEmpty() ? 0 : indexed.get(indexed.size() - 1).last().serial();
     }
 
     /** Rises whenever files are about to be deleted. */
@@ -119,7 +143,7 @@ final class Volumes implements AutoCloseable {
             volume.forget(count);
             left -= count;
             if (volume.segments().isEmpty()) {
-                discard(all.remove(0), files);
+                discard(List.of(all.remove(0)), files);
             }
         }
         retirements++;
@@ -131,7 +155,7 @@ final class Volumes implements AutoCloseable {
     List<Path> replace(List<Volume> old, List<Volume> rebuilt) {
         List<Path> files = new ArrayList<>();
         all.addAll(all.indexOf(old.get(0)), rebuilt);
-        all.removeAll(old);
+        all.removeAll(Set.copyOf(old));
         Set<Segment> kept = Set.copyOf(Volume.segmentsOf(rebuilt));
         for (Segment segment : Volume.segmentsOf(old)) {
             if (!kept.contains(segment)) {
@@ -139,25 +163,18 @@ final class Volumes implements AutoCloseable {
                 files.add(segment.file());
             }
         }
-        old.forEach(volume -> discard(volume, files));
-        for (Volume volume : rebuilt) {
-            volume.recount();
-            TagFile file = volume.file();
-            if (file != null) {
-                files.remove(file.path());
-            }
-        }
+        discard(old, files);
         retirements++;
         changed();
         return files;
     }
 
-    private static void discard(Volume volume, List<Path> files) {
-        volume.close();
-        TagFile file = volume.file();
-        if (file != null) {
-            files.add(file.path());
-        }
+    /** Giving much memory back to the kernel would hold up the store's thread. */
+    private void discard(List<Volume> gone, List<Path> files) {
+        gone.stream()
+                .filter(Volume::isIndexed)
+                .forEach(volume -> files.add(volume.index().path()));
+        background.execute(() -> gone.forEach(Volume::close));
     }
 
     @Override

@@ -32,6 +32,7 @@ class DiskIdentityStoreTest {
     Path root;
 
     private final Model model = new Model(11);
+    private Allowance allowance = Model.LATENESS_ONLY;
 
     @Test
     void aRestartReplaysOnlyTheOpenGenerationAndNeverWhatWasForgotten() throws IOException {
@@ -141,14 +142,15 @@ class DiskIdentityStoreTest {
     }
 
     @Test
-    void aFlippedBitAnywhereInASnapshotsSegmentOrTableFailsItsCheck() throws IOException {
+    void aFlippedBitAnywhereInASnapshotsSegmentOrIndexFailsItsCheck() throws IOException {
+        allowance = Model.forEver(new MemoryShare(10_000, 0, 0));
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
         try (DiskIdentityStore store = open(null, -1);
                 IdentitySnapshot files = store.snapshot(fill(store, 60, 500, 1000))) {
             files.writeTo(snapshot);
         }
         checkAll(snapshot);
-        for (String prefix : List.of(Segment.FILE_PREFIX, TagFile.FILE_PREFIX)) {
+        for (String prefix : List.of(Segment.FILE_PREFIX, IndexFile.FILE_PREFIX)) {
             Path file = Folders.list(snapshot, prefix).get(0);
             byte[] sound = Files.readAllBytes(file);
             for (int at : new int[] {5, sound.length / 2, sound.length - 1}) {
@@ -309,42 +311,27 @@ class DiskIdentityStoreTest {
     }
 
     @Test
-    void threeReplicasTakeUnderElevenBytesAnIdentityGrowingOrSteadyAndGiveThemBack() throws IOException {
+    void aNodeWithAByteForEachIdentityStaysWithinItGrowingOrSteadyAndGivesItBack() throws IOException {
+        int generations = 200;
+        int each = 20_000;
+        long nodeBytes = 3L * generations * each;
+        long tailBytes = 3 * 2 * Chunk.BYTES + (1 << 20);
+        MemoryShare share = MemoryShare.FIRST;
         try (DiskIdentityStore leader = open(null, -1);
                 DiskIdentityStore follower = DiskIdentityStore.open(root.resolve("b"), null, -1, host(Runnable::run))) {
             assertThat(leader.memoryBytes()).isLessThan(4096);
-            meanBytesEach(leader, follower, 0, 40, 100_000);
-            assertThat(meanBytesEach(leader, follower, 40, 80, 100_000))
-                    .as("growing")
-                    .isLessThan(11);
-            assertThat(meanBytesEach(leader, follower, 80, 160, 100_000))
-                    .as("steady")
-                    .isLessThan(11);
-            meanBytesEach(leader, follower, 160, 280, 50_000);
-            assertThat(meanBytesEach(leader, follower, 280, 320, 50_000))
-                    .as("at half the load")
-                    .isLessThan(12);
-            for (int generation = 320; generation < 410; generation++) {
-                load(List.of(leader, follower), generation, 0, 80);
+            leader.fitMemory(true);
+            for (int generation = 0; generation < 3 * generations + 10; generation++) {
+                List<MemoryUse> uses = List.of(leader.memoryUse(), follower.memoryUse(), follower.memoryUse());
+                share = share.next(nodeBytes, nodeBytes, uses);
+                allowance = new Allowance(0, Allowance.FOR_EVER_S, share);
+                load(List.of(leader, follower), generation, generation < 2 * generations ? each : 0, generations);
+                assertThat(leader.memoryBytes() + 2 * follower.memoryBytes()).isLessThan(nodeBytes + tailBytes);
             }
             assertThat(leader.size()).isZero();
             assertThat(leader.memoryBytes() + follower.memoryBytes()).isLessThan(64 << 10);
             assertThat(Folders.list(root.resolve("cache"), "")).hasSize(1);
         }
-    }
-
-    private static double meanBytesEach(
-            DiskIdentityStore leader, DiskIdentityStore follower, int first, int end, int identities) {
-        double sum = 0;
-        for (int generation = first; generation < end; generation++) {
-            load(List.of(leader, follower), generation, identities, 80);
-            double bytesEach = (leader.memoryBytes() + 2.0 * follower.memoryBytes()) / leader.size();
-            if (generation >= 20) {
-                assertThat(bytesEach).as("even at a peak, 6 for each replica").isLessThan(3 * 6);
-            }
-            sum += bytesEach;
-        }
-        return sum / (end - first);
     }
 
     @Test
@@ -446,7 +433,7 @@ class DiskIdentityStoreTest {
     void aScreenThatNothingRebuildsIsReplacedBeforeItIsOverfull() {
         SplittableRandom random = new SplittableRandom(7);
         try (Tail tail = new Tail();
-                Screens screens = new Screens(new Volumes(List.of(), tail), tail)) {
+                Screens screens = new Screens(new Volumes(List.of(), tail, Runnable::run), tail, Runnable::run)) {
             for (int entry = 0; entry < 100; entry++) {
                 Fingerprints batch = new Fingerprints();
                 IntStream.range(0, 10_000).forEach(i -> batch.add(random.nextLong(), random.nextLong()));
@@ -469,8 +456,8 @@ class DiskIdentityStoreTest {
         return Model.count(found);
     }
 
-    private static DiskIdentityStore.Host host(Executor background) {
-        return Model.host(() -> Model.LATENESS_ONLY, background);
+    private DiskIdentityStore.Host host(Executor background) {
+        return Model.host(() -> allowance, background);
     }
 
     private DiskIdentityStore open(@Nullable Path snapshot, long index) throws IOException {

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** A store writes, joins and forgets files, snapshots them and restarts, on a disk that fails at each change in turn. */
+/** A store writes, indexes and forgets files, snapshots them and restarts, on a disk that fails at each change in turn. */
 @Tag("long")
 class IdentityFaultsTest {
     @ParameterizedTest
@@ -29,7 +29,7 @@ class IdentityFaultsTest {
 
     private static final class Run {
         private final FaultyDisk disk;
-        private Allowance allowance = Model.ALL_ON_DISK;
+        private Allowance allowance = Model.forEver(new MemoryShare(40, 18, 18));
         private final Model model = new Model(1);
         private final Queue<Runnable> background = new ArrayDeque<>();
         private Path snapshot;

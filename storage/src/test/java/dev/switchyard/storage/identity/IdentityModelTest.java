@@ -24,7 +24,7 @@ class IdentityModelTest {
     private final Queue<Runnable> background = new ArrayDeque<>();
     private @Nullable Path snapshot;
     private long snapshotIndex = -1;
-    private final Allowance[] allowances = {Allowance.UNLIMITED, Model.ALL_ON_DISK};
+    private final Allowance[] allowances = {Model.UNLIMITED, Model.ALL_ON_DISK};
 
     /** Two replicas share snapshots, so that one also starts from files that the other cut differently. */
     @ParameterizedTest
@@ -59,8 +59,8 @@ class IdentityModelTest {
     }
 
     private static Allowance anyAllowance(long nowS, SplittableRandom random) {
-        int spillUpTo = List.of(0, 1, 3, Integer.MAX_VALUE).get((int) (nowS % 4));
-        return new Allowance(random.nextInt(300), nowS + random.nextInt(60), spillUpTo);
+        var memory = new MemoryShare(1L << random.nextInt(20), 0, random.nextInt(20));
+        return new Allowance(random.nextInt(300), nowS + random.nextInt(60), memory);
     }
 
     private DiskIdentityStore open(int replica) throws IOException {
@@ -128,8 +128,7 @@ class IdentityModelTest {
                 continue;
             }
             int at = random.nextInt(bytes.length);
-            // A table on disk is checked only where it is read, which no restart here would be sure to do.
-            switch (file.getFileName().toString().startsWith(TagFile.FILE_PREFIX) ? 0 : random.nextInt(4)) {
+            switch (random.nextInt(4)) {
                 case 0 -> bytes = Arrays.copyOf(bytes, at);
                 case 1 -> bytes[at] ^= (byte) (1 << random.nextInt(8));
                 case 2 -> Arrays.fill(bytes, at, bytes.length, (byte) 0);

@@ -29,13 +29,15 @@ class LeadingModelTest {
     @ValueSource(longs = {1, 2, 3, 4})
     void verdictsMatchASetThroughLostClaimsOtherLeadersAndLaggingFiles(long seed) throws IOException {
         SplittableRandom random = new SplittableRandom(seed);
-        var host = Model.host(() -> Allowance.UNLIMITED, background::add);
+        Allowance allowance = Model.forEver(new MemoryShare(seed == 1 ? Long.MAX_VALUE : 1L << (4 * seed), 14, 1));
+        var host = Model.host(() -> allowance, background::add);
         try (DiskIdentityStore store = DiskIdentityStore.open(root, null, -1, host)) {
             for (int step = 0; step < 1000; step++) {
                 switch (random.nextInt(20)) {
                     case 0 -> {
                         loseClaims();
                         store.dropClaims();
+                        store.fitMemory(step % 2 == 0);
                     }
                     case 1 -> follow(store, random);
                     case 2, 3 -> store.closeGeneration(step, Allowance.FOR_EVER_S, step);

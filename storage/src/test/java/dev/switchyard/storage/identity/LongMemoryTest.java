@@ -1,7 +1,6 @@
 package dev.switchyard.storage.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.core.partition.IdentityLookup;
@@ -30,18 +29,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LongMemoryTest {
-    /** So many generations in memory have too many tables. */
-    private static final int UNTIL_MERGED = 25;
-
     @TempDir
     Path root;
 
     private final Model model = new Model(3);
-    private Allowance allowance = Allowance.UNLIMITED;
+    private Allowance allowance = Model.UNLIMITED;
 
     @Test
     void anIdentityIsFoundUntilRememberHasPassed() throws IOException {
-        allowance = new Allowance(50, Allowance.FOR_EVER_S, 0);
+        allowance = new Allowance(50, Allowance.FOR_EVER_S, Model.AMPLE);
         try (DiskIdentityStore store = open("a", null, -1)) {
             Model.Entry first = fill(store, 1, 100);
             fill(store, 50, 100);
@@ -63,11 +59,8 @@ class LongMemoryTest {
         Model.Entry last;
         try (DiskIdentityStore store = open("a", null, -1)) {
             first = fill(store, 1, 5000);
-            fill(store, merged ? UNTIL_MERGED : 0, 5000);
-            allowance = Model.ALL_ON_DISK;
+            allowance = Model.forEver(new MemoryShare(merged ? 100_000 : 1, 0, 0));
             last = fill(store, 60, 5000);
-            assertThat(Folders.list(root.resolve("a"), TagFile.FILE_PREFIX).isEmpty())
-                    .isNotEqualTo(merged);
             assertOnDiskOnly(store, first);
             try (IdentitySnapshot files = store.snapshot(last.index())) {
                 files.writeTo(snapshot);
@@ -82,20 +75,60 @@ class LongMemoryTest {
     }
 
     @Test
-    void onlySoManyVolumesLeaveMemoryAndAStartCountsTheOthersBeforeItHasLoadedThem() throws IOException {
-        allowance = new Allowance(Allowance.FOR_EVER_S, Allowance.FOR_EVER_S, 16);
+    void aNewLeaderIsExactWithAnyShareOfItsFiltersAndThenReadsForFewNewEvents() throws IOException {
+        allowance = Model.forEver(new MemoryShare(100_000, 14, 3));
+        List<Model.Id> unseen = new Model(77).append(2000, true, 5).ids();
+        Queue<Runnable> background = new ArrayDeque<>();
         try (DiskIdentityStore store = open("a", null, -1)) {
-            fill(store, 19, 1024);
-            assertThat(store.sizeInMemory()).isEqualTo(3 * 1024);
-            assertThat(store.holdings().volumesOnDisk()).isEqualTo(16);
+            fill(store, 42, 10_000);
         }
-        allowance = Allowance.UNLIMITED;
         try (DiskIdentityStore store =
-                DiskIdentityStore.open(root.resolve("a"), null, -1, Model.host(() -> allowance, Runnable::run))) {
-            assertThat(store.sizeInMemory()).isEqualTo(3 * 1024);
+                DiskIdentityStore.open(root.resolve("a"), null, -1, Model.host(() -> allowance, background::add))) {
+            assertThat(store.memoryUse().indexed()).as("before it has loaded").isEqualTo(400_000);
             store.load(Runnable::run);
-            assertThat(store.sizeInMemory()).isEqualTo(3 * 1024);
-            assertThat(store.holdings().rememberedSinceS()).isZero();
+            for (boolean leads : List.of(false, true, false, true)) {
+                store.fitMemory(leads);
+                model.check(store);
+                while (!background.isEmpty()) {
+                    background.remove().run();
+                }
+                assertThat(search(store, unseen) == null).isEqualTo(leads);
+                model.log.forEach(
+                        entry -> assertThat(Model.count(store, entry.ids())).isEqualTo(10_000));
+            }
+        }
+    }
+
+    @Test
+    void aSearchThatBetterFiltersHaveOvertakenStartsAgain() throws IOException {
+        allowance = Model.forEver(new MemoryShare(10_000, 18, 0));
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            Fingerprints asked = Model.fingerprints(fill(store, 1, 5000).ids());
+            fill(store, 10, 5000);
+            boolean[] found = new boolean[5000];
+            IdentityLookup.Search first = Objects.requireNonNull(store.find(asked, found, null));
+            store.fitMemory(true);
+            Model.apply(model.append(0, false, 5), store);
+            first.run();
+
+            IdentityLookup.Search second = Objects.requireNonNull(store.find(asked, found, first));
+            second.run();
+
+            assertThat(store.find(asked, found, second)).isNull();
+            assertThat(Model.count(found)).isEqualTo(5000);
+        }
+    }
+
+    @Test
+    void aStartIndexesWhatWouldNotFitInTablesAndDeletesAnOlderReleasesIndexes() throws IOException {
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            fill(store, 50, 10_000);
+        }
+        Path old = Files.writeString(root.resolve("a").resolve("tags-0-1f"), "never read");
+        allowance = Model.forEver(new MemoryShare(50_000, 0, 0));
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            assertThat(store.memoryUse().indexed()).isEqualTo(400_000);
+            assertThat(old).doesNotExist();
             model.check(store);
         }
     }
@@ -112,7 +145,7 @@ class LongMemoryTest {
 
     @Test
     void aNodeThatHearsNothingFromControlForgetsNoMoreSinceTheSpanMayHaveBeenRaised() throws IOException {
-        allowance = new Allowance(0, 10, 0);
+        allowance = new Allowance(0, 10, Model.AMPLE);
         try (DiskIdentityStore store = open("a", null, -1)) {
             fill(store, 10, 100);
             long size = store.size();
@@ -127,21 +160,21 @@ class LongMemoryTest {
             fill(store, 10, 1000);
             fill(store, (int) (4 * Model.SETTINGS.flushS()), 100);
             assertThat(store.holdings().eventsPerS()).isEqualTo(100);
-            assertThat(store.holdings().parts().get(0)).isEqualTo(new Holdings.Part(model.log.size() - 1, 1000, 0));
+            assertThat(store.holdings().parts().get(0)).isEqualTo(new Holdings.Part(model.log.size() - 1, 1000));
         }
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void whatALogHasLostIsDroppedSoThatOtherEventsCanHaveItsIndexes(boolean someForgotten) throws IOException {
-        allowance = someForgotten ? Model.LATENESS_ONLY : Allowance.UNLIMITED;
+        allowance = someForgotten ? Model.LATENESS_ONLY : Model.UNLIMITED;
         Model.Entry kept;
         Model.Entry lost;
         try (DiskIdentityStore store = open("a", null, -1)) {
             kept = fill(store, 3, 100);
             lost = fill(store, 12, 100);
         }
-        allowance = Allowance.UNLIMITED;
+        allowance = Model.UNLIMITED;
         var other = new Model.Entry(
                 kept.index() + 1, new Model(77).append(100, true, 5).ids(), 3, 3, true, 9);
         var host = Model.host(() -> allowance, Runnable::run);
@@ -289,31 +322,34 @@ class LongMemoryTest {
         return store;
     }
 
-    @Test
-    void aFlippedBitInATableOnDiskIsThrownAndThenItsSegmentsAreSearchedWithoutIt() throws IOException {
-        Model.Entry first;
+    /** In its filter, or in its pages. */
+    @ParameterizedTest
+    @ValueSource(doubles = {0.02, 0.9})
+    void aFlippedBitInAnIndexChangesNoAnswerAndTheIndexIsMadeAgain(double where) throws IOException {
+        allowance = Model.forEver(new MemoryShare(20_000, 18, 0));
         try (DiskIdentityStore store = open("a", null, -1)) {
-            first = fill(store, 1, 5000);
-            fill(store, UNTIL_MERGED, 5000);
-            allowance = Model.ALL_ON_DISK;
-            fill(store, 60, 5000);
-            Path oldest =
-                    Folders.list(root.resolve("a"), TagFile.FILE_PREFIX + "0-").get(0);
+            Model.Entry first = fill(store, 1, 5000);
+            fill(store, 10, 5000);
+            Path oldest = Folders.list(root.resolve("a"), IndexFile.FILE_PREFIX + "0-")
+                    .get(0);
             byte[] bytes = Files.readAllBytes(oldest);
-            bytes[bytes.length / 2] ^= 1;
+            bytes[(int) (bytes.length * where)] ^= 1;
             Files.write(oldest, bytes);
-            assertThatThrownBy(() -> Model.count(store, first.ids()))
-                    .hasMessageContaining("checksum")
-                    .isInstanceOfSatisfying(DamagedFileException.class, store::discard);
-        }
-        try (DiskIdentityStore store = open("a", null, -1)) {
-            assertOnDiskOnly(store, first);
+            store.fitMemory(true);
+
+            assertThat(Model.count(store, first.ids())).isEqualTo(5000);
+            fill(store, 3, 5000);
+
+            assertThat(Folders.list(root.resolve("a"), IndexFile.FILE_PREFIX + "0-"))
+                    .hasSize(1)
+                    .doesNotContain(oldest);
+            model.check(store);
         }
     }
 
     private void assertOnDiskOnly(DiskIdentityStore store, Model.Entry old) {
         assertThat(Model.count(store, old.ids())).isEqualTo(5000);
-        assertThat(store.sizeInMemory()).isLessThan(store.size() / 3);
+        assertThat(store.memoryUse().indexed()).isGreaterThan(store.size() * 2 / 3);
         assertThat(store.forgottenThroughS()).isEqualTo(Long.MIN_VALUE);
         model.check(store);
     }
@@ -323,20 +359,17 @@ class LongMemoryTest {
         allowance = Model.LATENESS_ONLY;
         try (DiskIdentityStore store = open("a", null, -1)) {
             fill(store, 40, 5000);
-            assertThat(store.sizeInMemory()).isEqualTo(30_000);
+            assertThat(store.size()).isEqualTo(30_000);
             model.check(store);
         }
     }
 
     @Test
-    void oldOrManyReadsAreLeftToAnotherThreadAndAFewRecentOnesAreNot() throws IOException {
+    void manyReadsAreLeftToAnotherThreadAndAFewAreNot() throws IOException {
         try (DiskIdentityStore store = open("a", null, -1)) {
             Model.Entry recent = fill(store, 2, 5000);
             assertThat(search(store, recent.ids())).isNotNull();
             assertThat(search(store, recent.ids().subList(0, 3))).isNull();
-            allowance = Model.ALL_ON_DISK;
-            fill(store, 1, 5000);
-            assertThat(search(store, recent.ids().subList(0, 3))).isNotNull();
         }
     }
 
@@ -415,13 +448,15 @@ class LongMemoryTest {
         allowance = Model.ALL_ON_DISK;
         try (DiskIdentityStore store = open("a", null, -1)) {
             fill(store, 5, 5000);
-            Fingerprints asked = Model.fingerprints(List.of(new Model.Id(1, 1)));
-            store.claim(asked, new boolean[] {true}, Model.find(store, asked));
-            boolean[] found = new boolean[1];
+            List<Model.Id> run = new Model(77).append(50, false, 5).ids();
+            Fingerprints original = Model.fingerprints(run.subList(0, 1));
+            store.claim(original, new boolean[] {true}, Model.find(store, original));
+            Fingerprints asked = Model.fingerprints(run);
+            boolean[] found = new boolean[run.size()];
             IdentityLookup.Search search = Objects.requireNonNull(store.find(asked, found, null));
 
             if (applied) {
-                store.add(asked, 0, 0);
+                store.add(original, 0, 0);
                 fill(store, 5, 5000);
             }
             store.dropClaims();
@@ -486,16 +521,17 @@ class LongMemoryTest {
     }
 
     @Test
-    void aStartReadsNoSegmentThatAStoredTableCovers() throws IOException {
+    void aStartReadsNoSegmentThatAnIndexCovers() throws IOException {
+        allowance = Model.forEver(new MemoryShare(100_000, 18, 18));
         try (DiskIdentityStore store = open("a", null, -1)) {
-            fill(store, UNTIL_MERGED, 10_000);
+            fill(store, 25, 10_000);
         }
         Path oldest = Folders.list(root.resolve("a"), "ids-0-0-").get(0);
         byte[] intact = Files.readAllBytes(oldest);
         DiskIdentityStoreTest.flipLastEntry(oldest);
         try (DiskIdentityStore store = open("a", null, -1)) {
             Files.write(oldest, intact);
-            assertThat(store.size()).isEqualTo(UNTIL_MERGED * 10_000);
+            assertThat(store.size()).isEqualTo(25 * 10_000);
             model.check(store);
         }
     }
@@ -526,7 +562,7 @@ class LongMemoryTest {
             store.forget(1000, 1000);
             store.forget(1001, 1001);
             assertThat(store.forgottenThroughS()).isEqualTo(95);
-            assertThat(store.sizeInMemory()).isZero();
+            assertThat(store.memoryUse().indexed()).isEqualTo(600);
             assertThat(Model.count(store, ids)).isEqualTo(600);
         }
     }

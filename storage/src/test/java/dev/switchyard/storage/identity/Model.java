@@ -18,8 +18,10 @@ import java.util.stream.Stream;
 /** A partition's log, and what a store that replays it must and must not answer. Log time is the count of generations. */
 final class Model {
     static final Settings SETTINGS = Settings.of(List.of(60L), 5, 7000, 2, 1);
-    static final Allowance LATENESS_ONLY = new Allowance(0, Allowance.FOR_EVER_S, 0);
-    static final Allowance ALL_ON_DISK = new Allowance(Allowance.FOR_EVER_S, Allowance.FOR_EVER_S, Integer.MAX_VALUE);
+    static final MemoryShare AMPLE = new MemoryShare(Long.MAX_VALUE, 18, 18);
+    static final Allowance UNLIMITED = forEver(AMPLE);
+    static final Allowance LATENESS_ONLY = new Allowance(0, Allowance.FOR_EVER_S, AMPLE);
+    static final Allowance ALL_ON_DISK = forEver(new MemoryShare(1, 0, 0));
 
     record Id(long high, long low) {}
 
@@ -53,6 +55,10 @@ final class Model {
                     throw damage;
                 },
                 nanoTime);
+    }
+
+    static Allowance forEver(MemoryShare memory) {
+        return new Allowance(Allowance.FOR_EVER_S, Allowance.FOR_EVER_S, memory);
     }
 
     Entry append(int identities, boolean closes, long horizon) {
