@@ -24,6 +24,7 @@ final class MonitoringRoutes {
 
     private final HttpApi.Services node;
     private final Executor renderers;
+    private final CatchingUp catchingUp;
     private volatile Tick lastTick = new Tick(0, 0);
 
     private record Tick(long logTimeS, long seenAtNs) {}
@@ -31,6 +32,7 @@ final class MonitoringRoutes {
     MonitoringRoutes(HttpApi.Services node, Executor renderers) {
         this.node = node;
         this.renderers = renderers;
+        catchingUp = new CatchingUp(node.name(), node.control()::status);
         node.link().onChange(this::noteTick);
         noteTick();
     }
@@ -40,6 +42,7 @@ final class MonitoringRoutes {
         return List.of(
                 Route.get("/healthz", Access.PUBLIC, request -> CompletableFuture.completedFuture(alive)),
                 Route.get("/readyz", Access.PUBLIC, request -> CompletableFuture.completedFuture(readiness())),
+                Route.get("/startupz", Access.PUBLIC, request -> startup()),
                 Route.get("/metrics", Access.READ_ALL, request -> metrics()));
     }
 
@@ -66,6 +69,16 @@ final class MonitoringRoutes {
         }
         return Response.json(
                 trouble == null ? Map.of("status", "ready") : Map.of("status", "ready", "warning", trouble.message()));
+    }
+
+    private CompletableFuture<Response> startup() {
+        Response ready = readiness();
+        return catchingUp.whatIsLeft().thenApply(left -> {
+            if (left.isPresent()) {
+                throw new Problem(503, left.get());
+            }
+            return ready;
+        });
     }
 
     /** The node's own metrics matter most when the cluster does not answer, so neither part is required. */
