@@ -64,10 +64,14 @@ public final class Switchyard {
     }
 
     public static void main(String[] args) {
-        // Java would keep a name's address for 30 s, and its absence for 10, while a restarted node waits at a new one.
+        forgetAddressesSoon();
+        System.exit(run(new PrintWriter(System.out, true, UTF_8), new PrintWriter(System.err, true, UTF_8), args));
+    }
+
+    /** Java would keep a name's address for 30 s, and its absence for 10, while a restarted node waits at a new one. */
+    static void forgetAddressesSoon() {
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
-        System.exit(run(new PrintWriter(System.out, true, UTF_8), new PrintWriter(System.err, true, UTF_8), args));
     }
 
     /** Runs one command in this process, and returns its exit code. */
