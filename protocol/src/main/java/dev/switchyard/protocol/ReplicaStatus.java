@@ -9,11 +9,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leader the node that it believes to lead, if any
  * @param nodes where the newest configuration that it knows has its replicas
- * @param waitingFor the nodes whose reports the rejoin gate still needs; empty once the gate is open
+ * @param waitingFor the nodes whose reports the rejoin gate still needs, or without which it cannot take back one that is voted out
  * @param current whether it is past the gate, has a leader, may vote, and has applied nearly all that is committed
  * @param loading whether it holds the log and votes, but still applies entries or reads its stored files
  * @param lost whether every member lacks entries that were committed, so that none may lead
  * @param troubles what keeps failing, each as words that can follow "the replica"
+ * @param votedOut the node whose votes and acknowledgements it does not count, since that was silent for long
  */
 public record ReplicaStatus(
         GroupId group,
@@ -26,7 +27,8 @@ public record ReplicaStatus(
         boolean current,
         boolean loading,
         boolean lost,
-        List<String> troubles) {
+        List<String> troubles,
+        @Nullable String votedOut) {
 
     public ReplicaStatus {
         // They may be left out of a message.
@@ -44,6 +46,6 @@ public record ReplicaStatus(
             List<String> waitingFor,
             boolean current,
             boolean loading) {
-        this(group, leading, leader, term, appliedIndex, nodes, waitingFor, current, loading, false, List.of());
+        this(group, leading, leader, term, appliedIndex, nodes, waitingFor, current, loading, false, List.of(), null);
     }
 }

@@ -21,6 +21,10 @@ public enum Fault {
     OLD_DISK_ALONE,
     /** The node is drained, and comes back with the replicas that it has given up. */
     OLD_DISK_AFTER_MOVE,
+    /** One node is away until it is voted out. Another then comes back old or empty, and must go on without it. */
+    OLD_DISK_BESIDE_DEAD,
+    /** A node that was voted out returns just as another is cut off. */
+    TRADING_PLACES,
     TORN_LOGS,
     FLIPPED_LOGS,
     /** In any of a node's files: snapshots, identities, jars and the rest. */

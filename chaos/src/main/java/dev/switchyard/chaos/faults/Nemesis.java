@@ -8,6 +8,7 @@ import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.GroupId;
 import java.io.IOException;
@@ -30,6 +31,7 @@ public final class Nemesis {
     private static final Duration RECOVERY_LIMIT = Duration.ofMinutes(2);
     private static final Duration STALL = Duration.ofSeconds(12);
     private static final long LONG_FREEZE_MS = 70_000;
+    private static final long VOTED_OUT_MS = 15_000;
     private static final long MAX_AIM_MS = 10_000;
     private static final long POLL_MS = 250;
 
@@ -119,6 +121,13 @@ public final class Nemesis {
                 };
             case OLD_DISK_ALONE -> () -> oldDiskAlone(node, other, others);
             case OLD_DISK_AFTER_MOVE -> () -> oldDiskAfterMove(node);
+            case OLD_DISK_BESIDE_DEAD -> () -> oldDiskBesideDead(node, other);
+            case TRADING_PLACES ->
+                () -> {
+                    cut(node, others, true, true, () -> Thread.sleep(VOTED_OUT_MS));
+                    Thread.sleep(random.nextLong(2000));
+                    cut(other, machines.names(), true, true, this::hold);
+                };
             case TORN_LOGS -> () -> restart(node, () -> disks.tearLogs(node));
             case FLIPPED_LOGS -> () -> restart(node, () -> disks.flipLogs(node));
             case FLIPPED_FILES -> () -> restart(node, () -> disks.flipFiles(node));
@@ -202,6 +211,27 @@ public final class Nemesis {
         });
         hold();
         freeze(witnesses, this::hold);
+    }
+
+    private void oldDiskBesideDead(String dead, String node) throws IOException, InterruptedException {
+        age(node);
+        Action meanwhile = () -> {
+            long beginUs = history.nowUs();
+            Thread.sleep(VOTED_OUT_MS);
+            restart(node, random.nextBoolean() ? () -> disks.restore(node) : () -> disks.wipe(node));
+            Thread.sleep(NodeReports.DOWN_AFTER_MS);
+            boolean wentOn = await(status -> status.groups().stream()
+                    .flatMap(group -> group.replicas().stream())
+                    .allMatch(replica -> replica.node().equals(dead) || replica.health() == Status.Health.CURRENT));
+            if (!wentOn) {
+                history.add(new Entry.Surprise(history.since(beginUs), 0, node + " did not go on without " + dead));
+            }
+        };
+        if (random.nextBoolean()) {
+            restart(dead, meanwhile);
+        } else {
+            freeze(List.of(dead), meanwhile);
+        }
     }
 
     private void oldDiskAfterMove(String node) throws IOException, InterruptedException {

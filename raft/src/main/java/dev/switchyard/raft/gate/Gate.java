@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * Their reports then form a floor. Any term in which it may have voted is at most the highest that they report, and any
  * committed entry that it held is also in the best of their logs. So it refuses those terms, and any log that is worse.
  *
+ * <p>It does not wait for a member that is {@linkplain VoteOut voted out}.
+ *
  * <p>If damage has taken a committed entry from all their logs, the floor is that entry, and so nobody is elected.
  */
 public final class Gate {
@@ -40,8 +42,11 @@ public final class Gate {
      * Takes the answers to one round of questions, all asked since this start, together with the replica's own.
      *
      * @param counts false for an answer that is no better than silence
+     * @param excused a member that may stay silent
+     * @param mayOpen false to keep it closed for another round
      */
-    synchronized void weigh(List<Report> reports, Predicate<Report> counts) {
+    synchronized void weigh(
+            List<Report> reports, Predicate<Report> counts, @Nullable ReplicaId excused, boolean mayOpen) {
         List<ReplicaId> members = Report.newest(reports).map(Report::members).orElse(List.of());
         Position committed = declaredCurrent ? Position.START : highest(reports, Report::committed);
         if (caughtUp) {
@@ -56,10 +61,14 @@ public final class Gate {
                 .toList();
         List<ReplicaId> silent = members.stream()
                 .filter(id -> !id.equals(self)
+                        && !id.equals(excused)
                         && heard.stream().filter(counts).noneMatch(report -> id.equals(report.replica())))
                 .toList();
         if (!silent.isEmpty() && !declaredCurrent) {
             waitingFor = open ? List.of() : ReplicaId.nodesOf(silent);
+            return;
+        }
+        if (!open && !mayOpen) {
             return;
         }
         if (!open) {
@@ -127,6 +136,10 @@ public final class Gate {
 
     public synchronized boolean isOpen() {
         return open;
+    }
+
+    synchronized boolean isDeclaredCurrent() {
+        return declaredCurrent;
     }
 
     public synchronized boolean isProven() {

@@ -2,11 +2,13 @@ package dev.switchyard.raft.gate;
 
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.raft.message.Exclusion;
 import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -32,6 +34,8 @@ public final class Promises {
     private enum Stage {
         /** It has a record from an earlier run, which no peer has borne out yet. */
         CLAIMING,
+        /** A peer has, but the disk lacks the term that the record has. */
+        PROVEN,
         /** It cannot tell what it has promised, and so keeps no record. */
         SUSPECT,
         RECORDING
@@ -41,17 +45,21 @@ public final class Promises {
     private final BootRecord record;
     private final LongSupplier clockMs;
     private final RandomGenerator random;
+    private final VoteOut voteOut;
     private final Incarnations peers = new Incarnations();
     private Stage stage = Stage.SUSPECT;
     private volatile long incarnation;
     private long term;
+    private long exclusionProgress;
     private Position last = Position.START;
 
-    public Promises(ReplicaId self, BootRecord record, LongSupplier clockMs, RandomGenerator random) {
+    public Promises(
+            ReplicaId self, BootRecord record, LongSupplier clockMs, RandomGenerator random, Attendance attendance) {
         this.self = self;
         this.record = record;
         this.clockMs = clockMs;
         this.random = random;
+        voteOut = new VoteOut(self, attendance);
         drawAfter(0);
         Decoder in = record.read();
         if (in != null && in.getString().equals(self.toString())) {
@@ -60,6 +68,7 @@ public final class Promises {
             term = in.getVarint();
             last = new Position(in.getVarint(), in.getSigned());
             peers.decode(in);
+            exclusionProgress = in.hasMore() ? in.getVarint() : 0; // 0.4 noted none.
         }
     }
 
@@ -76,6 +85,21 @@ public final class Promises {
         }
         noteLog(lastOnDisk);
         return whole;
+    }
+
+    /** Takes the exclusion that is on the disk: before {@link #checkDisk}, and after each step is stored. */
+    public synchronized void noteExclusion(Exclusion onDisk) {
+        if (stage == Stage.CLAIMING && onDisk.progress() < exclusionProgress) {
+            forget();
+        }
+        voteOut.noteStored(onDisk);
+        exclusionProgress = voteOut.exclusion().progress();
+        save();
+    }
+
+    /** Under the lock, so that no peer learns of a step before the record has it. */
+    public synchronized Report.Stance stance(Gate gate, List<ReplicaId> members) {
+        return voteOut.stance(gate, members);
     }
 
     /** For a run after another in one process, whose gate stays open though the disk may have lost its term and vote. */
@@ -114,21 +138,49 @@ public final class Promises {
         reports.forEach(this::learnFrom);
         List<Report> members = reports.stream()
                 .filter(report -> report.replica() != null && own.members().contains(report.replica()))
+                // A successor may have passed the gate without its knowledge.
+                .filter(report -> !voteOut.shuns(report.replica()))
                 .toList();
+        long voters = own.members().stream().filter(id -> !voteOut.shuns(id)).count();
         long latest = reports.stream().mapToLong(this::knownTo).max().orElse(0);
         boolean proven = stage == Stage.CLAIMING && members.stream().anyMatch(this::vouches);
-        boolean unproven = stage == Stage.CLAIMING
-                && !proven
-                && members.size() >= own.members().size() - 1;
+        boolean unproven = stage == Stage.CLAIMING && !proven && members.size() >= voters - 1;
         if (!gate.isOpen() && (latest > incarnation || unproven)) {
             incarnation = Math.max(incarnation, latest);
             forget();
             return; // The round must not count, since the peers have yet to hear of the new incarnation.
         }
         if (proven) {
+            stage = Stage.PROVEN;
             gate.openOnProof(term);
         }
-        gate.weigh(Stream.concat(reports.stream(), Stream.of(own)).toList(), this::counts);
+        List<Report> counted = reports.stream().filter(this::counts).toList();
+        boolean mayOpen = weighExclusion(reports, own, gate);
+        gate.weigh(
+                Stream.concat(reports.stream(), Stream.of(own)).toList(),
+                counted::contains,
+                voteOut.excused(counted),
+                mayOpen);
+    }
+
+    /**
+     * The part of {@link #weigh} that votes members out and in. Past the gate, one peer's answer is enough for it.
+     *
+     * @return whether a closed gate may open
+     */
+    public synchronized boolean weighExclusion(List<Report> reports, Report own, Gate gate) {
+        reports.forEach(this::learnFrom);
+        reports.stream()
+                .filter(this::isLatest)
+                .forEach(peer -> voteOut.attendance().hear(Objects.requireNonNull(peer.replica())));
+        long latest = reports.stream().mapToLong(this::knownTo).max().orElse(0);
+        if (gate.isOpen() && latest > incarnation) {
+            // Its reports now show that it is replaced. Otherwise it would vouch for ever, to a partner that forgets.
+            peers.note(self, latest);
+        }
+        List<Report> counted = reports.stream().filter(this::counts).toList();
+        boolean allLatest = stage != Stage.CLAIMING && counted.stream().allMatch(peer -> peer.incarnation() != null);
+        return voteOut.weigh(counted, own, last, gate, allLatest);
     }
 
     private long knownTo(Report peer) {
@@ -212,6 +264,10 @@ public final class Promises {
         return incarnation;
     }
 
+    public VoteOut voteOut() {
+        return voteOut;
+    }
+
     public Incarnations peers() {
         return peers;
     }
@@ -231,6 +287,7 @@ public final class Promises {
                     .putVarint(term);
             out.putVarint(last.term()).putSigned(last.index());
             peers.encode(out);
+            out.putVarint(exclusionProgress);
             record.write(out.bytes());
         }
     }

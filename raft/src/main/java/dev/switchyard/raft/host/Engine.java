@@ -280,6 +280,7 @@ final class Engine implements AutoCloseable {
         boolean remembers = replica.promises().remembers();
         // Before the log and the term, which must hold all that the processes before these incarnations were promised.
         Map<String, Long> incarnations = replica.promises().peers().all();
+        Report.Stance stance = replica.promises().stance(replica.gate(), members());
         Position committedBefore = replica.commitMark().committed();
         // Read first: a commit index read later could cover another entry that has replaced this configuration.
         long committed = division.getRaftLog().getLastCommittedIndex();
@@ -301,7 +302,8 @@ final class Engine implements AutoCloseable {
                 replica.promises().incarnation(),
                 incarnations,
                 committedBefore,
-                remembers);
+                remembers,
+                stance);
     }
 
     /** Null unless the log has that entry, or the snapshot ends with it. It reads no file. */

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets only the latest process of each replica vote, lead and acknowledge. A machine that was cut off or frozen may still run
  * after another has taken its name, and its gate is open. So each such call and its reply name their sender's incarnation.
+ * A member that is voted out is refused in the same places.
  */
 final class Fence {
     private static final Logger LOG = LoggerFactory.getLogger(Fence.class);
@@ -59,7 +60,7 @@ final class Fence {
         }
         return replica.host().peers().call(to.node(), method, timeout, parts).thenApply(reply -> {
             Decoder in = new Decoder(reply);
-            requireLatest(to, in.getFixed());
+            requireVoter(to, in.getFixed());
             return in.getRest();
         });
     }
@@ -69,10 +70,10 @@ final class Fence {
         if (isOutdatedBy(call.calleeAtLeast())) {
             throw replaced(replica.id());
         }
-        requireLatest(from, call.caller());
+        requireVoter(from, call.caller());
         return handler.apply(replica.serving().inbound()).thenApply(reply -> {
             // A successor that has asked meanwhile may have got a report without what this call did.
-            requireLatest(from, call.caller());
+            requireVoter(from, call.caller());
             return new Encoder(Long.BYTES + reply.length())
                     .putFixed(own)
                     .putRaw(reply)
@@ -87,12 +88,14 @@ final class Fence {
                 replica.id(),
                 promises.incarnation(),
                 replica.host().peers().addresses().apply(replica.host().node()),
-                promises.peers().all());
+                promises.peers().all(),
+                replica.rollCall().isCalling());
     }
 
     /** Completes when the question may be answered. */
     CompletableFuture<Void> hear(Peers.Question question) {
         isOutdatedBy(question.known().getOrDefault(replica.id().toString(), 0L));
+        replica.rollCall().hear(question);
         ReplicaId asker = question.asker();
         Long incarnation = question.incarnation();
         if (asker == null || incarnation == null) {
@@ -135,7 +138,10 @@ final class Fence {
         return true;
     }
 
-    private void requireLatest(ReplicaId peer, long incarnation) {
+    private void requireVoter(ReplicaId peer, long incarnation) {
+        if (promises.voteOut().shuns(peer)) {
+            throw new RpcException(Kind.UNREACHABLE, peer + " is voted out of " + replica.group());
+        }
         if (!promises.peers().admits(peer, incarnation)) {
             throw replaced(peer);
         }

@@ -3,6 +3,7 @@ package dev.switchyard.raft.host;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.ReplicaHost;
+import dev.switchyard.raft.gate.Attendance;
 import dev.switchyard.raft.gate.BootRecord;
 import dev.switchyard.raft.gate.Promises;
 import dev.switchyard.raft.message.Peers;
@@ -40,7 +41,8 @@ record HostContext(
     Promises promisesOf(GroupId group, ReplicaId id) {
         Path memory = config.memory();
         BootRecord record = new BootRecord(memory == null ? null : memory.resolve(group.toString()));
-        return new Promises(id, record, System::currentTimeMillis, new SecureRandom());
+        return new Promises(
+                id, record, System::currentTimeMillis, new SecureRandom(), new Attendance(RollCall.TICKS_TO_BE_MISSED));
     }
 
     void fail(String what, Throwable cause) {

@@ -46,6 +46,7 @@ final class RatisReplica {
     private final Snapshots snapshots;
     private final Promises promises;
     private final Fence fence;
+    private final RollCall rollCall;
     private final CommitMark commitMark;
     private final Troubles troubles;
     private final Custodian custodian;
@@ -85,6 +86,7 @@ final class RatisReplica {
         gate = new Gate(identity.id(), identity.members());
         promises = host.promisesOf(folder.group(), identity.id());
         fence = new Fence(this, folder, promises);
+        rollCall = new RollCall(this, promises.voteOut());
     }
 
     synchronized void open() {
@@ -95,6 +97,7 @@ final class RatisReplica {
         driver.created();
         commitMark.load();
         fence.load();
+        rollCall.load();
         boolean suspect = Disk.exists(folder.uncheckedMark());
         snapshots.load(name -> !suspect && driver.checksOnRead(name));
     }
@@ -300,7 +303,18 @@ final class RatisReplica {
         if (running == null || ticking == null) {
             List<String> nodes = ReplicaId.nodesOf(identity.members());
             return new ReplicaStatus(
-                    group(), false, null, 0, -1, nodes, gate.waitingFor(), false, false, false, troubles.all());
+                    group(),
+                    false,
+                    null,
+                    0,
+                    -1,
+                    nodes,
+                    gate.waitingFor(),
+                    false,
+                    false,
+                    false,
+                    troubles.all(),
+                    rollCall.votedOut());
         }
         return ticking.status();
     }
@@ -443,6 +457,10 @@ final class RatisReplica {
 
     Promises promises() {
         return promises;
+    }
+
+    RollCall rollCall() {
+        return rollCall;
     }
 
     Fence fence() {

@@ -136,6 +136,7 @@ final class ReplicaHandle implements Replica {
 
     @Override
     public void declareCurrent() {
+        replica.promises().voteOut().abandon();
         if (!replica.gate().isCaughtUp()) {
             LOG.warn("The disk of {} is declared current; if it is not, accepted data may be lost", replica.group());
             replica.gate().declareCurrent();

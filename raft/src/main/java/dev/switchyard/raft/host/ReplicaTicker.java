@@ -74,6 +74,7 @@ final class ReplicaTicker {
             standIfLeaderIsSilent();
         }
         succession.tick();
+        replica.rollCall().tick(engine);
         replica.fetcher().tick(engine);
         forgetEntries();
         // Groups take turns, so that what falls due in all of them at one log time is spread out.
@@ -130,11 +131,12 @@ final class ReplicaTicker {
                 info.getCurrentTerm(),
                 info.getLastAppliedIndex(),
                 engine.memberNodes(),
-                replica.gate().waitingFor(),
-                inStep && loaded,
+                replica.rollCall().waitingFor(),
+                inStep && loaded && !replica.rollCall().isUnsettled(),
                 holdsLog && !(inStep && loaded),
                 replica.gate().isLost(),
-                troubles());
+                troubles(),
+                replica.rollCall().votedOut());
     }
 
     /** One that makes do with a damaged snapshot is no good copy. */

@@ -21,6 +21,7 @@ final class Troubles {
         READ("cannot read its log"),
         TRIM("cannot make a snapshot, so its log grows"),
         COPY("cannot copy a peer's snapshot"),
+        VOTE_OUT("cannot store which member is voted out"),
         WRITE("takes no entries");
 
         private final String failing;

@@ -41,15 +41,17 @@ public record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
      * @param incarnation the asker's, if the other should note it
      * @param address where the asker listens
      * @param known the incarnations that the asker knows of its peers
+     * @param callsTheRoll whether the other should find out which members answer it
      */
     public record Question(
             GroupId group,
             @Nullable ReplicaId asker,
             @Nullable Long incarnation,
             @Nullable String address,
-            Map<String, Long> known) {
+            Map<String, Long> known,
+            boolean callsTheRoll) {
         public Question(GroupId group) {
-            this(group, null, null, null, Map.of());
+            this(group, null, null, null, Map.of(), false);
         }
     }
 

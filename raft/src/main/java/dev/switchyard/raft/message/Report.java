@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param incarnation its own, and in {@code incarnations} those that it knows of its peers; see {@code Promises}
  * @param remembers whether {@code incarnations} lacks none that it was told
  * @param committed an entry that it has known to be committed, even if it has lost it since; null in a tombstone
+ * @param stance null in a tombstone
  */
 public record Report(
         @Nullable ReplicaId replica,
@@ -32,9 +33,30 @@ public record Report(
         @Nullable Long incarnation,
         Map<String, Long> incarnations,
         @Nullable Position committed,
-        boolean remembers) {
+        boolean remembers,
+        @Nullable Stance stance) {
+    /**
+     * Its part in voting a member out.
+     *
+     * @param caughtUp whether its log and term cover all that it has ever promised
+     * @param missed the members that have not answered it for long
+     */
+    public record Stance(Exclusion exclusion, boolean caughtUp, List<ReplicaId> missed) {}
+
     public Report(@Nullable ReplicaId replica, long term, Position last, List<ReplicaId> members, long settledIndex) {
-        this(replica, term, last, members, settledIndex, 0, false, false, false, null, Map.of(), null, false);
+        this(replica, term, last, members, settledIndex, 0, false, false, false, null, Map.of(), null, false, null);
+    }
+
+    public Exclusion exclusion() {
+        return stance == null ? Exclusion.NONE : stance.exclusion;
+    }
+
+    public boolean caughtUp() {
+        return stance != null && stance.caughtUp;
+    }
+
+    public List<ReplicaId> missed() {
+        return stance == null ? List.of() : stance.missed;
     }
 
     public static Optional<Report> newest(List<Report> reports) {

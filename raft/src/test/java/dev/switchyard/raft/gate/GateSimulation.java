@@ -3,6 +3,7 @@ package dev.switchyard.raft.gate;
 import static dev.switchyard.raft.gate.Invariants.require;
 
 import dev.switchyard.raft.gate.Invariants.Name;
+import dev.switchyard.raft.message.Exclusion;
 import dev.switchyard.raft.message.ReplicaId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -60,6 +61,7 @@ final class GateSimulation {
     final Flaw flaw;
     final SplittableRandom lots;
     final Invariants checker = new Invariants();
+    final int ticksToBeMissed;
 
     private final SplittableRandom random;
     private final List<Seat> seats = MEMBERS.stream().map(Seat::new).toList();
@@ -68,19 +70,44 @@ final class GateSimulation {
     private final boolean clocksJump;
     private final int standEvery;
     private final boolean ghosts;
+    private final boolean votesOut;
+    private final int storeEvery;
+    private boolean missesTheSilent;
     private long now;
     private long sent;
     private boolean stormy;
     private ReplicaId cutOff;
 
-    /** With a negative seed, machines are also replaced while they run. */
-    GateSimulation(long seed, Flaw flaw) {
+    /** The one member that can still reach it, if any. */
+    private ReplicaId spared;
+
+    /**
+     * With a negative seed, machines are also replaced while they run.
+     *
+     * @param votesOut whether it is for {@link #movingCuts}
+     */
+    GateSimulation(long seed, Flaw flaw, boolean votesOut) {
         this.flaw = flaw;
         random = new SplittableRandom(seed);
         lots = new SplittableRandom(~seed);
         clocksJump = random.nextBoolean();
         standEvery = 2 << random.nextInt(6);
+        this.votesOut = votesOut;
         ghosts = seed < 0;
+        ticksToBeMissed = votesOut ? 6 << random.nextInt(3) : 12;
+        storeEvery = votesOut ? 1 << random.nextInt(3) : 1;
+    }
+
+    boolean missesTheSilent() {
+        return missesTheSilent;
+    }
+
+    boolean callsTheRoll() {
+        return missesTheSilent || isAnyoneShunned();
+    }
+
+    private boolean isAnyoneShunned() {
+        return seats.stream().anyMatch(seat -> seat.machine.disk.exclusion.binds());
     }
 
     LongSupplier newClock() {
@@ -103,7 +130,59 @@ final class GateSimulation {
             }
             step();
         }
+        return calmDown();
+    }
+
+    /**
+     * One member after another is cut off, and faults strike just as the cut moves. That is often just after a replica has taken a
+     * step in voting another out or in. Evenly spread faults hardly ever line up in that way.
+     */
+    GateSimulation movingCuts() {
+        seats.forEach(this::start);
+        stormy = true;
+        missesTheSilent = true;
+        int mostFaults = 1 + random.nextInt(4);
+        while (now < 2 * STORMY_STEPS) {
+            cutOff = random.nextInt(5) == 0 ? null : pick(MEMBERS);
+            spared = random.nextInt(6) == 0 ? pick(MEMBERS) : null;
+            for (int faults = random.nextInt(mostFaults + 1); faults > 0; faults--) {
+                strike(pick(seats));
+            }
+            seats.forEach(this::start);
+            int changesLeft = random.nextBoolean() ? 1 + random.nextInt(6) : Integer.MAX_VALUE;
+            for (int steps = 10 << random.nextInt(6); steps > 0 && changesLeft > 0; steps--) {
+                long before = exclusionProgress();
+                step();
+                if (exclusionProgress() != before) {
+                    changesLeft--;
+                    Seat saved = pick(seats);
+                    saved.backups.add(saved.machine.disk.copy());
+                }
+            }
+        }
+        return calmDown();
+    }
+
+    private long exclusionProgress() {
+        return seats.stream()
+                .mapToLong(seat -> seat.machine.disk.exclusion.progress())
+                .sum();
+    }
+
+    /** Losing an entry takes several more faults, so this shows a mistake much sooner. */
+    void noteCounted(Voter by, ReplicaId peer) {
+        for (Seat third : seats) {
+            Exclusion exclusion = third.machine.disk.exclusion;
+            boolean vouches = !third.lostData && exclusion.vouches() && by.id.equals(exclusion.partner());
+            require(
+                    Name.NOBODY_VOUCHES_FOR_A_BROKEN_PLEDGE,
+                    !(vouches && peer.equals(exclusion.out()) && seatOf(by.id).process == by));
+        }
+    }
+
+    private GateSimulation calmDown() {
         stormy = false;
+        missesTheSilent = false;
         cutOff = null;
         seats.forEach(this::endGhost);
         recover();
@@ -125,12 +204,7 @@ final class GateSimulation {
             require(Name.A_RESTART_WITHIN_ONE_BOOT_GOES_ON, commitsMore());
         }
         kill(second);
-        second.machine = switch (random.nextInt(4)) {
-            case 0 -> new Machine(second.machine.disk, new BootRecord(null));
-            case 1 -> new Machine(old, second.machine.memory);
-            case 2 -> new Machine(new Voter.Disk(), second.machine.memory);
-            default -> new Machine();
-        };
+        makeSuspect(second, old);
         start(second);
         for (int i = 0; i < 10 * LONGEST_DELAY; i++) {
             step();
@@ -139,12 +213,56 @@ final class GateSimulation {
         recover();
     }
 
+    /** One machine stays dead until it is voted out. Then the others have faults, in turn or together. */
+    void faultsBesideAMachineThatIsOut() {
+        Seat dead = pick(seats);
+        List<Seat> pair = seats.stream().filter(seat -> seat != dead).toList();
+        kill(dead);
+        missesTheSilent = true;
+        for (int faults = 1 + random.nextInt(3); faults > 0; faults--) {
+            require(
+                    Name.A_DEAD_MEMBER_IS_VOTED_OUT,
+                    runUntil(() -> pair.stream()
+                            .allMatch(seat -> seat.machine.disk.exclusion.stage() == Exclusion.Stage.AGREED
+                                    && seat.process.gate.isCaughtUp())));
+            Seat second = pick(pair);
+            second.backups.add(second.machine.disk.copy());
+            kill(second);
+            makeSuspect(second, pick(second.backups).copy());
+            Seat third = pick(pair);
+            if (random.nextBoolean()) {
+                reboot(third);
+            } else {
+                kill(third);
+            }
+            pair.forEach(this::start);
+            require(Name.ANY_DISK_GOES_ON_WITHOUT_ONE_THAT_IS_OUT, commitsMore());
+        }
+        missesTheSilent = false;
+        recover();
+    }
+
+    private void makeSuspect(Seat seat, Voter.Disk old) {
+        seat.machine = switch (random.nextInt(4)) {
+            case 0 -> new Machine(seat.machine.disk, new BootRecord(null));
+            case 1 -> new Machine(old, seat.machine.memory);
+            case 2 -> new Machine(new Voter.Disk(), seat.machine.memory);
+            default -> new Machine();
+        };
+    }
+
+    private void reboot(Seat seat) {
+        kill(seat);
+        seat.machine = new Machine(seat.machine.disk, new BootRecord(null));
+    }
+
     private void recover() {
         seats.forEach(this::start);
         require(Name.THREE_LIVE_REPLICAS_RECOVER, commitsMore());
         require(
                 Name.THREE_LIVE_REPLICAS_RECOVER,
                 runUntil(() -> seats.stream().allMatch(seat -> seat.process.gate.isCaughtUp())));
+        require(Name.A_MEMBER_THAT_RETURNS_IS_TAKEN_BACK, runUntil(() -> !isAnyoneShunned()));
         for (int i = 0; i < 6 * LONGEST_DELAY; i++) {
             step();
         }
@@ -184,6 +302,10 @@ final class GateSimulation {
 
     private void run(Voter voter) {
         voter.tick();
+        if (votesOut) {
+            runBriskly(voter);
+            return;
+        }
         if (random.nextInt(stormy ? 3 : 1) == 0) {
             voter.sync();
         }
@@ -197,15 +319,27 @@ final class GateSimulation {
         }
     }
 
+    /** So that there are elections, commits and catching up between two moves of the cut. */
+    private void runBriskly(Voter voter) {
+        if (random.nextInt(storeEvery) == 0) {
+            voter.storeExclusion();
+        }
+        voter.sync();
+        voter.sendFromTheStart(pick(voter.others()), random.nextInt(8) == 0 ? random.nextInt(20) : 0);
+        if (random.nextInt(16) == 0) {
+            voter.propose();
+        }
+        if (voter.ticksUnled > 4 && random.nextInt(6) == 0) {
+            voter.stand();
+        }
+    }
+
     private void strike(Seat seat) {
         switch (random.nextInt(ghosts ? 11 : 7)) {
             case 0 -> cutOff = random.nextBoolean() ? seat.id : null;
             case 1 -> seat.backups.add(seat.machine.disk.copy());
             case 2 -> kill(seat);
-            case 3 -> {
-                kill(seat);
-                seat.machine = new Machine(seat.machine.disk, new BootRecord(null));
-            }
+            case 3 -> reboot(seat);
             case 7 -> replaceAlive(seat);
             case 8, 9, 10 -> {
                 ReplicaId peer = pick(MEMBERS);
@@ -286,7 +420,8 @@ final class GateSimulation {
         switch (random.nextInt(4)) {
             case 0 -> seat.machine = new Machine(disk, left.memory);
             case 1 -> {
-                // The log is whole, but the last change of term and vote is gone.
+                // The log is whole, but the last change of term and vote is gone, and the exclusion is an old one.
+                left.disk.exclusion = disk.exclusion;
                 left.disk.term = Math.max(0, left.disk.term - 1);
                 left.disk.vote = null;
             }
@@ -330,8 +465,8 @@ final class GateSimulation {
         });
     }
 
-    /** One round, which ends once both others have answered or it is too late. */
-    <T> void askAll(Voter from, Function<Voter, T> question, Consumer<List<T>> onRound) {
+    /** One round, which ends once all those have answered or it is too late. */
+    <T> void ask(Voter from, List<ReplicaId> peers, Function<Voter, T> question, Consumer<List<T>> onRound) {
         List<T> answers = new ArrayList<>();
         boolean[] over = {false};
         Runnable end = () -> {
@@ -340,10 +475,10 @@ final class GateSimulation {
                 onRound.accept(List.copyOf(answers));
             }
         };
-        for (ReplicaId to : from.others()) {
+        for (ReplicaId to : peers) {
             this.<T>call(from, to, (peer, reply) -> reply.accept(question.apply(peer)), answer -> {
                 answers.add(answer);
-                if (answers.size() == 2) {
+                if (answers.size() == peers.size()) {
                     end.run();
                 }
             });
@@ -352,7 +487,8 @@ final class GateSimulation {
     }
 
     private void send(ReplicaId from, ReplicaId to, Runnable arrival) {
-        boolean lost = stormy && (from.equals(cutOff) || to.equals(cutOff) || random.nextInt(12) == 0);
+        boolean cut = (from.equals(cutOff) && !to.equals(spared)) || (to.equals(cutOff) && !from.equals(spared));
+        boolean lost = stormy && (cut || random.nextInt(12) == 0);
         int delay = stormy && random.nextInt(6) == 0 ? random.nextInt(LONGEST_DELAY) : random.nextInt(3);
         if (!lost) {
             events.add(new Event(now + delay, sent++, arrival));

@@ -18,7 +18,7 @@ class GateSimulationTest {
 
     static Optional<Name> brokenBy(long seed, Flaw flaw) {
         try {
-            new GateSimulation(seed, flaw).storm().faultBesideADeadMachine();
+            new GateSimulation(seed, flaw, false).storm().faultBesideADeadMachine();
             return Optional.empty();
         } catch (Invariants.Broken broken) {
             return Optional.of(broken.name);

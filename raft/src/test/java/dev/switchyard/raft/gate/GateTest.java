@@ -21,7 +21,7 @@ class GateTest {
     }
 
     private void weigh(Report... reports) {
-        gate.weigh(List.of(reports), any -> true);
+        gate.weigh(List.of(reports), any -> true, null, true);
     }
 
     @Test

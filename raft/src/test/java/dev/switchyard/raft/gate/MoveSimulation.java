@@ -32,6 +32,7 @@ final class MoveSimulation {
     private record Event(long at, long order, Runnable action) {}
 
     final Mistake mistake;
+    final boolean votesOut;
     final Invariants checker = new Invariants();
     private final SplittableRandom random;
     /** Those that have left run on. */
@@ -40,6 +41,7 @@ final class MoveSimulation {
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::at).thenComparingLong(Event::order));
     private final int standEvery;
+    private final int moveEvery;
     /** The members of the last committed entry, as control would know them. */
     private List<ReplicaId> placed = GateSimulation.MEMBERS;
 
@@ -48,10 +50,13 @@ final class MoveSimulation {
     private boolean stormy = true;
     private ReplicaId cutOff;
 
+    /** With a negative seed, members that are cut off are also voted out. */
     MoveSimulation(long seed, Mistake mistake) {
+        votesOut = seed < 0;
         this.mistake = mistake;
         random = new SplittableRandom(seed);
         standEvery = 4 << random.nextInt(8);
+        moveEvery = votesOut ? 4 << random.nextInt(5) : 4;
         placed.forEach(id -> start(id, new MovingVoter.Disk(placed)).gate.openForNewcomer());
     }
 
@@ -100,7 +105,8 @@ final class MoveSimulation {
     private void lose(MovingVoter leader) {
         if (!haveAllCaughtUp()) {
             start(leader.id, leader.disk);
-        } else if (random.nextBoolean()) {
+        } else if (random.nextBoolean() || votesOut) {
+            // One of a pair may be needed again, if only with an empty disk.
             wipe(leader);
         } else {
             running.remove(leader.id);
@@ -151,7 +157,7 @@ final class MoveSimulation {
             if (random.nextInt(4) == 0) {
                 voter.propose();
             }
-            if (stormy && random.nextInt(4) == 0) {
+            if (stormy && random.nextInt(moveEvery) == 0) {
                 voter.move();
             }
             if (led ? stormy && random.nextInt(standEvery * 4) == 0 : random.nextInt(stormy ? 12 : 30) == 0) {
@@ -164,10 +170,10 @@ final class MoveSimulation {
     <T> void call(MovingVoter from, ReplicaId to, Function<MovingVoter, T> request, Consumer<T> onReply) {
         MovingVoter callee = running.get(to);
         send(from.id, to, () -> {
-            if (callee != null && runs(callee)) {
+            if (callee != null && runs(callee) && !callee.shuns(from.id)) {
                 T reply = request.apply(callee);
                 send(to, from.id, () -> {
-                    if (runs(from)) {
+                    if (runs(from) && !from.shuns(to)) {
                         onReply.accept(reply);
                     }
                 });

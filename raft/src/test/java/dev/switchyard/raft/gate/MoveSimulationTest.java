@@ -26,7 +26,7 @@ class MoveSimulationTest {
 
     @Test
     void aMovingGroupLosesNothingAndOutlivesItsLeader() {
-        LongStream.range(0, SEEDS)
+        LongStream.range(-SEEDS, SEEDS)
                 .parallel()
                 .forEach(seed -> assertThat(brokenBy(seed, Mistake.NONE))
                         .as("seed " + seed)

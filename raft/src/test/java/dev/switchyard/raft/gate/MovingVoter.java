@@ -1,6 +1,7 @@
 package dev.switchyard.raft.gate;
 
 import dev.switchyard.raft.gate.MoveSimulation.Mistake;
+import dev.switchyard.raft.message.Exclusion;
 import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
  * and {@link Membership}. Each write is durable at once, and each start is as after a reboot.
  */
 final class MovingVoter {
+    private static final int TICKS_TO_BE_MISSED = 18;
+
     /** @param since the index of the entry that began these members */
     record Entry(long term, Membership members, int since) {}
 
@@ -29,6 +32,7 @@ final class MovingVoter {
 
         long term;
         ReplicaId vote;
+        Exclusion exclusion = Exclusion.NONE;
 
         Disk(List<ReplicaId> first) {
             this.first = first;
@@ -42,6 +46,7 @@ final class MovingVoter {
     final Gate gate;
     final Set<ReplicaId> hints = new LinkedHashSet<>();
     private final MoveSimulation world;
+    private final VoteOut voteOut;
     private final List<Entry> log;
     private final Map<ReplicaId, Integer> matched = new HashMap<>();
     private final Map<ReplicaId, Integer> next = new HashMap<>();
@@ -57,6 +62,12 @@ final class MovingVoter {
         log = disk.log;
         gate = new Gate(id, disk.first);
         hints.addAll(disk.first);
+        voteOut = new VoteOut(id, new Attendance(TICKS_TO_BE_MISSED));
+        voteOut.noteStored(disk.exclusion);
+    }
+
+    boolean shuns(ReplicaId peer) {
+        return voteOut.shuns(peer);
     }
 
     boolean isLeader() {
@@ -84,7 +95,22 @@ final class MovingVoter {
     }
 
     Report report() {
-        return new Report(id, Math.max(disk.term, last().term()), last(), bothSides(), -1);
+        boolean settled = leader && members().previous().isEmpty() && committed > membersSince();
+        return new Report(
+                id,
+                Math.max(disk.term, last().term()),
+                last(),
+                bothSides(),
+                settled ? membersSince() : -1,
+                0,
+                false,
+                false,
+                false,
+                null,
+                Map.of(),
+                null,
+                false,
+                voteOut.stance(gate, bothSides()));
     }
 
     /** As {@code ReplicaTicker}. */
@@ -92,7 +118,12 @@ final class MovingVoter {
         if (disk.term >= gate.floorTerm()) {
             gate.noteOwnLog(last());
         }
-        if (asking || gate.isCaughtUp()) {
+        voteOut.attendance().tick(gate.isOpen() && world.votesOut);
+        if (voteOut.due() != null) {
+            disk.exclusion = voteOut.due();
+            voteOut.noteStored(disk.exclusion);
+        }
+        if (asking || (gate.isCaughtUp() && !world.votesOut)) {
             return;
         }
         hints.addAll(bothSides());
@@ -106,7 +137,8 @@ final class MovingVoter {
             List<Report> all =
                     Stream.concat(reports.stream(), Stream.of(report())).toList();
             Report.newest(all).ifPresent(newest -> hints.addAll(newest.members()));
-            gate.weigh(all, report -> true);
+            boolean mayOpen = voteOut.weigh(reports, report(), last(), gate, true);
+            gate.weigh(all, report -> true, voteOut.excused(reports), mayOpen);
         });
     }
 

@@ -1,5 +1,6 @@
 package dev.switchyard.raft.gate;
 
+import dev.switchyard.raft.message.Exclusion;
 import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
@@ -25,6 +26,7 @@ final class Voter {
         ReplicaId vote;
         List<Long> log = new ArrayList<>();
         Map<String, Long> incarnations = Map.of();
+        Exclusion exclusion = Exclusion.NONE;
 
         Disk copy() {
             Disk copy = new Disk();
@@ -32,6 +34,7 @@ final class Voter {
             copy.vote = vote;
             copy.log = new ArrayList<>(log);
             copy.incarnations = incarnations;
+            copy.exclusion = exclusion;
             return copy;
         }
     }
@@ -46,11 +49,14 @@ final class Voter {
     /** The disk's entries, and then those that wait for a sync. */
     final List<Long> log;
 
+    int ticksUnled;
+
     private final GateSimulation world;
     private final Disk disk;
     private final Promises promises;
     private final List<Runnable> afterSync = new ArrayList<>();
     private final Map<ReplicaId, Integer> matched = new HashMap<>();
+    private final Set<ReplicaId> called = new HashSet<>();
     private boolean leader;
     private boolean asking;
 
@@ -60,7 +66,12 @@ final class Voter {
         this.disk = disk;
         log = new ArrayList<>(disk.log);
         gate = new Gate(id, GateSimulation.MEMBERS);
-        promises = new Promises(id, memory, world.newClock(), world.lots);
+        promises = new Promises(id, memory, world.newClock(), world.lots, new Attendance(world.ticksToBeMissed));
+        if (has(Flaw.TRUSTS_ANY_EXCLUSION_ON_DISK)) {
+            promises.voteOut().noteStored(disk.exclusion);
+        } else {
+            promises.noteExclusion(disk.exclusion);
+        }
         promises.learn(disk.incarnations);
         promises.checkDisk(entry -> has(Flaw.TRUSTS_ANY_DISK) || holds(entry), last());
         if (has(Flaw.STARTS_OPEN)) {
@@ -97,16 +108,51 @@ final class Voter {
     /** As {@code ReplicaTicker}. */
     void tick() {
         promises.review(gate, report().term());
+        callTheRoll();
+        ticksUnled++;
         if (asking || (gate.isCaughtUp() && promises.knowsAll(GateSimulation.MEMBERS))) {
             return;
         }
         asking = true;
         Long incarnation = promises.incarnation();
         Map<String, Long> known = promises.peers().all();
-        world.askAll(this, peer -> peer.answer(this, incarnation, known), reports -> {
+        world.ask(this, others(), peer -> peer.answer(this, incarnation, known), reports -> {
             asking = false;
             promises.weigh(reports, report(), gate);
         });
+    }
+
+    /** As {@code RollCall}. */
+    private void callTheRoll() {
+        promises.voteOut().attendance().tick(gate.isOpen() && world.missesTheSilent());
+        if (!gate.isOpen() || !world.callsTheRoll()) {
+            return;
+        }
+        Long incarnation = promises.incarnation();
+        Map<String, Long> known = promises.peers().all();
+        for (ReplicaId to : others()) {
+            if (called.add(to)) {
+                world.ask(this, List.of(to), peer -> peer.answer(this, incarnation, known), reports -> {
+                    called.remove(to);
+                    promises.weighExclusion(reports, report(), gate);
+                    if (has(Flaw.READMITS_WITHOUT_ITS_PARTNER)) {
+                        promises.voteOut().abandon();
+                    }
+                });
+            }
+        }
+    }
+
+    void storeExclusion() {
+        Exclusion due = promises.voteOut().due();
+        if (due != null) {
+            disk.exclusion = due;
+            promises.noteExclusion(due);
+        }
+        if (has(Flaw.VOUCHES_WITHOUT_THE_LOG) && disk.exclusion.stage() == Exclusion.Stage.PLEDGED) {
+            disk.exclusion = disk.exclusion.at(Exclusion.Stage.VOUCHING);
+            promises.noteExclusion(disk.exclusion);
+        }
     }
 
     /** This and the next three are as in {@code Fence}. */
@@ -151,13 +197,15 @@ final class Voter {
                 },
                 reply -> {
                     if (admits(to, reply.getKey())) {
+                        world.noteCounted(this, to);
                         onReply.accept(reply.getValue());
                     }
                 });
     }
 
     private boolean admits(ReplicaId peer, long incarnation) {
-        return has(Flaw.FENCES_NOBODY) || promises.peers().admits(peer, incarnation);
+        return (has(Flaw.FENCES_NOBODY) || promises.peers().admits(peer, incarnation))
+                && (has(Flaw.SHUNS_NOBODY) || !promises.voteOut().shuns(peer));
     }
 
     private Report report() {
@@ -174,7 +222,8 @@ final class Voter {
                 promises.incarnation(),
                 promises.peers().all(),
                 null,
-                promises.remembers());
+                promises.remembers(),
+                promises.stance(gate, GateSimulation.MEMBERS));
     }
 
     private void meet(long term) {
@@ -266,6 +315,11 @@ final class Voter {
         });
     }
 
+    /** All but the last few entries. */
+    void sendFromTheStart(ReplicaId to, int leftOut) {
+        replicate(to, log.size(), Math.max(0, log.size() - leftOut));
+    }
+
     private void replicateFrom(ReplicaId to, int from) {
         replicate(to, log.size() - from, 3);
     }
@@ -280,6 +334,7 @@ final class Voter {
             return;
         }
         meet(term);
+        ticksUnled = 0;
         boolean fits = holds(previous);
         for (int i = 0; fits && i < entries.size(); i++) {
             put((int) previous.index() + 1 + i, entries.get(i));

@@ -57,7 +57,8 @@ class ElectionsTest {
                     null,
                     Map.of(),
                     null,
-                    false);
+                    false,
+                    null);
         }
     }
 
@@ -141,7 +142,8 @@ class ElectionsTest {
                 null,
                 Map.of(),
                 null,
-                false);
+                false,
+                null);
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.switchyard.core.control.leader;
 
 import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,10 +41,29 @@ final class ReplicaWarnings {
                     "Every replica of %s has lost committed entries, so none may lead, and windows stay pending. Put back a good copy of one of its disks. To go on without those entries, which may be accepted events, run `switchyard declare-current NODE` for each of its nodes."
                             .formatted(String.join(", ", lost)));
         }
+        troubles.addAll(votedOut(beats));
         warnings.addAll(troubles.subList(0, Math.min(MOST_LINES, troubles.size())));
         if (troubles.size() > MOST_LINES) {
             warnings.add("Nodes have %d more troubles; see the nodes' logs.".formatted(troubles.size() - MOST_LINES));
         }
         return warnings;
+    }
+
+    private static List<String> votedOut(List<Heartbeat> beats) {
+        Map<String, Set<GroupId>> groupsByNode = new TreeMap<>();
+        for (Heartbeat beat : beats) {
+            for (ReplicaStatus replica : beat.replicas()) {
+                if (replica.votedOut() != null) {
+                    groupsByNode
+                            .computeIfAbsent(replica.votedOut(), first -> new TreeSet<>())
+                            .add(replica.group());
+                }
+            }
+        }
+        return groupsByNode.entrySet().stream()
+                .map(out ->
+                        "%s is voted out of %d of its groups. Each needs both of its other replicas, until they have taken that node back or its replica is rebuilt."
+                                .formatted(out.getKey(), out.getValue().size()))
+                .toList();
     }
 }

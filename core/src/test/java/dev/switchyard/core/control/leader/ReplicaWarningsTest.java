@@ -34,6 +34,17 @@ class ReplicaWarningsTest {
 
     private static ReplicaStatus replica(int log, boolean lost, String... troubles) {
         return new ReplicaStatus(
-                GroupId.partition(log), false, null, 1, 0, List.of(), List.of(), false, false, lost, List.of(troubles));
+                GroupId.partition(log),
+                false,
+                null,
+                1,
+                0,
+                List.of(),
+                List.of(),
+                false,
+                false,
+                lost,
+                List.of(troubles),
+                null);
     }
 }

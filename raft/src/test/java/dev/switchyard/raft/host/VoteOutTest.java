@@ -1,0 +1,114 @@
+package dev.switchyard.raft.host;
+
+import static dev.switchyard.raft.host.Hosts.ABC;
+import static dev.switchyard.raft.host.Hosts.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.raft.store.ReplicaFolder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("long")
+class VoteOutTest {
+    private static final List<String> BC = List.of("b", "c");
+
+    @TempDir
+    Path root;
+
+    @Test
+    void besideAMemberThatIsOutARebootGoesOnWithAnyDisk() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(3, 100);
+            hosts.assertAllHeldBy(ABC);
+            hosts.stop("b");
+            hosts.saveDisk("b");
+            hosts.start("b");
+            hosts.assertAllHeldBy(ABC);
+            hosts.isolate("c");
+            hosts.append(3, 100);
+            ReplicaFolder.Identity before = hosts.replicaFolder("a").identity();
+            hosts.stop("a");
+            hosts.heal();
+            awaitOut(hosts, "a");
+
+            hosts.stop("b");
+            startAndGoOn(hosts, "b");
+
+            hosts.stop("b");
+            hosts.restoreDisk("b");
+            startAndGoOn(hosts, "b");
+
+            hosts.stop("b", "c");
+            hosts.wipe("c");
+            startAndGoOn(hosts, "b", "c");
+
+            hosts.start("a");
+            hosts.assertAllHeldBy(ABC);
+            awaitOut(hosts, null);
+            assertThat(hosts.replicaFolder("a").identity()).isEqualTo(before);
+            hosts.stop("b");
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(List.of("a", "c"));
+        }
+    }
+
+    @Test
+    void aMemberThatReturnsStandsInForAnotherOnlyOnTheOperatorsWord() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            cutOffUntilOut(hosts);
+            hosts.stop("b");
+            hosts.heal();
+            await("c waits for b", () -> hosts.status("c").waitingFor().equals(List.of("b")));
+            await("c leads no more", () -> hosts.findLeader().isEmpty());
+            hosts.assertNoLeaderIsElected();
+
+            hosts.machine("c").replica.declareCurrent();
+            hosts.append(1, 100);
+            hosts.start("b");
+            hosts.assertAllHeldBy(ABC);
+            awaitOut(hosts, null);
+        }
+    }
+
+    @Test
+    void aMemberThatIsOutIsRebuiltElsewhere() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            cutOffUntilOut(hosts);
+            hosts.start("d");
+            hosts.machine(hosts.leader()).replica.moveTo(List.of("b", "c", "d")).join();
+            awaitOut(hosts, null);
+            hosts.stop("b");
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(List.of("c", "d"));
+        }
+    }
+
+    private static void cutOffUntilOut(Hosts hosts) {
+        hosts.append(3, 100);
+        hosts.assertAllHeldBy(ABC);
+        hosts.isolate("a");
+        awaitOut(hosts, "a");
+        hosts.append(1, 100);
+    }
+
+    private static void startAndGoOn(Hosts hosts, String... names) throws IOException {
+        for (String name : names) {
+            hosts.start(name).rejoin(hosts.group, ABC);
+        }
+        hosts.append(1, 100);
+        hosts.assertAllHeldBy(BC);
+        awaitOut(hosts, "a");
+    }
+
+    private static void awaitOut(Hosts hosts, String node) {
+        await(
+                "b and c have voted out " + node,
+                () -> BC.stream()
+                        .allMatch(name -> Objects.equals(hosts.status(name).votedOut(), node)));
+    }
+}
