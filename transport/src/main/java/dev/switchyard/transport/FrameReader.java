@@ -17,6 +17,11 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
     /** Whether to keep the body that follows this header. It may close the channel. */
     abstract boolean admits(ChannelHandlerContext context, int tag, int id, int length);
 
+    /** At least that long. */
+    byte[] arrayFor(int tag, int length) {
+        return new byte[length];
+    }
+
     abstract void onFrame(ChannelHandlerContext context, Frame frame);
 
     @Override
@@ -40,11 +45,11 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
         if (header.hasRemaining()) {
             return false;
         }
-        missing = header.getInt(0);
+        missing = length();
         if (missing < 0) {
             throw new MalformedException("a frame has a negative length");
         }
-        body = admits(context, tag(), id(), missing) ? new byte[missing] : null;
+        body = admits(context, tag(), id(), missing) ? arrayFor(tag(), missing) : null;
         return context.channel().isOpen();
     }
 
@@ -53,15 +58,19 @@ abstract class FrameReader extends ChannelInboundHandlerAdapter {
         if (body == null) {
             input.skipBytes(count);
         } else {
-            input.readBytes(body, body.length - missing, count);
+            input.readBytes(body, length() - missing, count);
         }
         missing -= count;
         if (missing == 0) {
-            Frame frame = new Frame(tag(), id(), body == null ? null : Bytes.of(body));
+            Frame frame = new Frame(tag(), id(), body == null ? null : new Bytes(body, 0, length()));
             body = null;
             header.clear();
             onFrame(context, frame);
         }
+    }
+
+    private int length() {
+        return header.getInt(0);
     }
 
     private int tag() {

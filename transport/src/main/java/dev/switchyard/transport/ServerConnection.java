@@ -81,6 +81,12 @@ final class ServerConnection extends FrameReader {
         return true;
     }
 
+    @Override
+    byte[] arrayFor(int tag, int length) {
+        RpcHandler handler = handlers.get(tag);
+        return handler == null ? super.arrayFor(tag, length) : handler.arrayFor(length);
+    }
+
     private boolean takeRoom(int length) {
         if (length > SMALL_BYTES) {
             crowdedOut = !arriving.tryTake(length);

@@ -13,6 +13,9 @@ final class RoundWatch {
     /** A run that comes this long after a round's first is taken to be of the next. */
     private static final long LONGEST_ROUND_MS = Cadence.ROUND_MS * 7 / 10;
 
+    /** Routers' timers differ by about a millisecond. After this much silence, those that are missing had nothing to send. */
+    private static final long SILENCE_MS = 2;
+
     private record Round(long beganMs, int runs) {
         static final Round NONE = new Round(Long.MIN_VALUE / 2, 0);
 
@@ -31,6 +34,7 @@ final class RoundWatch {
 
     private boolean gathering;
     private long gatheringSinceMs;
+    private long arrivedMs;
     private boolean overlapped;
     /** Each entry of a stream moves it on by a period. */
     private long spentUntilMs = Long.MIN_VALUE / 2;
@@ -43,6 +47,7 @@ final class RoundWatch {
             round = new Round(nowMs, 0);
         }
         round = round.with(1);
+        arrivedMs = nowMs;
         if (!gathering) {
             gathering = true;
             gatheringSinceMs = nowMs;
@@ -51,7 +56,7 @@ final class RoundWatch {
     }
 
     long dueMs(long periodMs) {
-        long wholeMs = isShort() ? gatheringSinceMs + periodMs / 2 : Long.MIN_VALUE;
+        long wholeMs = isShort() ? Math.min(arrivedMs + SILENCE_MS, gatheringSinceMs + periodMs / 2) : Long.MIN_VALUE;
         return Math.max(wholeMs, spentUntilMs - SPARE_ENTRIES * periodMs);
     }
 

@@ -18,8 +18,8 @@ class RoundWatchTest {
     }
 
     @Test
-    void aRouterThatStaysAwayCostsHalfAPeriodTwice() {
-        assertThat(entries(ms -> ms % 10 != 0 ? 0 : ms < 1_500 ? 3 : 2)).containsSequence(1_490, 1_505, 1_515, 1_520);
+    void aRouterThatStaysAwayIsBrieflyWaitedForTwice() {
+        assertThat(entries(ms -> ms % 10 != 0 ? 0 : ms < 1_500 ? 3 : 2)).containsSequence(1_490, 1_502, 1_512, 1_520);
     }
 
     @Test

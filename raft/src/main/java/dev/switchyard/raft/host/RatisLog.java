@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * nobody reads again, sums them in Java, and makes an entry wait while it starts a new file.
  */
 final class RatisLog extends RaftLogBase {
+    /** The collector copies every entry that is still held, while acks wait. So a busy log lets go of them this often. */
+    private static final long RELEASE_EVERY_BYTES = 1 << 20;
+
     private final Engine engine;
     private final RaftServer.Division division;
     private final LogFolder folder;
@@ -41,6 +44,9 @@ final class RatisLog extends RaftLogBase {
     private final LogIndex index;
     private final EntryCache cache;
     private long cuts;
+    /** Ratis makes one change at a time. */
+    private long unreleasedBytes;
+
     private volatile long syncedIndex;
     private volatile long commitIndex;
     private volatile @Nullable Throwable writeFailure;
@@ -77,6 +83,12 @@ final class RatisLog extends RaftLogBase {
             validateLogEntry(entry);
             index.add(entry);
             cache.add(entry);
+        }
+        unreleasedBytes += entry.getSerializedSize();
+        if (unreleasedBytes >= RELEASE_EVERY_BYTES) {
+            unreleasedBytes = 0;
+            forgetApplied(INVALID_LOG_INDEX);
+            engine.applier().deliver();
         }
         return whenSynced(writer.append(entry), entry.getIndex());
     }
@@ -209,6 +221,15 @@ final class RatisLog extends RaftLogBase {
         synchronized (lock) {
             return cache.has(entry);
         }
+    }
+
+    /** Keeps those that a follower still needs, if they come after {@code settled}. */
+    void forgetApplied(long settled) {
+        long through = division.getInfo().getLastAppliedIndex();
+        for (Appender appender : engine.appenders()) {
+            through = Math.min(through, Math.max(settled, appender.getFollower().getNextIndex() - 1));
+        }
+        forgetThrough(through);
     }
 
     void forgetThrough(long entry) {

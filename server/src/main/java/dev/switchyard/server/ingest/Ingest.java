@@ -182,7 +182,7 @@ public final class Ingest implements AutoCloseable {
 
     private void serve(RpcRegistry port, Function<Member, String> address, PartitionIngress ingress) {
         scout.serve(port, address);
-        port.register(IngestProtocol.SUBMIT, request -> submissions.submit(ingress, request));
+        port.register(IngestProtocol.SUBMIT, submissions.reusingArrays(ingress));
         port.register(IngestProtocol.COLLECT, submissions::collect);
     }
 

@@ -8,6 +8,7 @@ import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.routing.PartitionIngress;
 import dev.switchyard.routing.Run;
 import dev.switchyard.transport.RpcException;
+import dev.switchyard.transport.RpcHandler;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,12 +32,37 @@ final class Submissions {
     private final int partitions;
     private final ScheduledExecutorService loop;
     private final Map<Long, List<CompletableFuture<Verdicts>>> tickets = new ConcurrentHashMap<>();
+    private final RequestArrays arrays = new RequestArrays(Runtime.getRuntime().maxMemory() / 128);
     /** Random, so that no ticket is guessed, or is good again after a restart. */
     private final SecureRandom random = new SecureRandom();
 
     Submissions(int partitions, ScheduledExecutorService loop) {
         this.partitions = partitions;
         this.loop = loop;
+    }
+
+    /** As {@link #submit}, and it takes back the array of a request whose runs were all judged. */
+    RpcHandler reusingArrays(PartitionIngress ingress) {
+        return new RpcHandler() {
+            @Override
+            public byte[] arrayFor(int bytes) {
+                return arrays.take(bytes);
+            }
+
+            @Override
+            public CompletableFuture<Bytes> handle(Bytes request) {
+                List<CompletableFuture<Verdicts>> runs = judge(ingress, Run.decode(request));
+                return answer(runs).whenComplete((reply, failure) -> {
+                    if (failure == null && runs.stream().allMatch(Submissions::isJudged)) {
+                        arrays.give(request.array());
+                    }
+                });
+            }
+        };
+    }
+
+    private static boolean isJudged(CompletableFuture<Verdicts> run) {
+        return run.isDone() && run.join().outcome() == Verdicts.Outcome.JUDGED;
     }
 
     CompletableFuture<Bytes> submit(PartitionIngress ingress, Bytes request) {

@@ -31,6 +31,7 @@ final class Leadership implements CommitLine.Subscriber {
     private final BackfillFeeder backfills;
     private final Consumer<UncheckedIOException> onUnread;
     private final LaneFeeders feeders;
+    private final RunQueue runs;
     private final Unanswered unanswered = new Unanswered();
     private @Nullable ScheduledFuture<?> timer;
     private long timerAtMs = Long.MAX_VALUE;
@@ -42,6 +43,7 @@ final class Leadership implements CommitLine.Subscriber {
         this.partition = partition;
         this.source = source;
         this.node = node;
+        runs = new RunQueue(source.loop(), this::poll);
         Log log = new ReplicaLog(source.replica(), source.loop(), this::poll);
         leader = source.state().lead(partition, log, ThreadLocalRandom.current().nextLong());
         feeders = new LaneFeeders(
@@ -63,17 +65,16 @@ final class Leadership implements CommitLine.Subscriber {
         if (reply == null) {
             return;
         }
-        long realTimeMs = node.timeline().guessRealTimeMs();
-        judge(() -> leader.submit(events, intake, realTimeMs, Loop.nowMs(), reply), reply);
+        runs.add(() -> judge(
+                () -> leader.submit(events, intake, node.timeline().guessRealTimeMs(), Loop.nowMs(), reply), reply));
     }
 
     private void judge(Supplier<@Nullable Deferred> attempt, Consumer<Verdicts> reply) {
         try {
             Deferred run = attempt.get();
             if (run != null) {
-                node.longMemory().search(run, source.loop(), () -> judge(() -> resume(run), reply));
+                node.longMemory().search(run, source.loop(), () -> runs.add(() -> judge(() -> resume(run), reply)));
             }
-            poll();
         } catch (UncheckedIOException e) {
             onUnread.accept(e);
             reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));

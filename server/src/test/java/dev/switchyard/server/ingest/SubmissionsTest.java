@@ -3,11 +3,13 @@ package dev.switchyard.server.ingest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.routing.Answers;
 import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.routing.Run;
 import dev.switchyard.transport.Loops;
+import dev.switchyard.transport.RpcHandler;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +52,29 @@ class SubmissionsTest {
         Answers answers = Answers.decode(submit().join());
         assertThat(answers.verdicts()).containsExactly(Optional.empty(), Optional.empty());
         assertThat(answers.ticket()).isNotZero();
+    }
+
+    @Test
+    void aRequestsArrayIsUsedAgainOnlyOnceAllItsRunsAreJudged() {
+        Verdicts judged = Verdicts.of(Verdicts.Outcome.JUDGED);
+        assertThat(isUsedAgain(judged, CompletableFuture.completedFuture(judged)))
+                .isTrue();
+        assertThat(isUsedAgain(judged, CompletableFuture.completedFuture(VERDICTS)))
+                .isFalse();
+        assertThat(isUsedAgain(judged, new CompletableFuture<>())).isFalse();
+    }
+
+    private boolean isUsedAgain(Verdicts first, CompletableFuture<Verdicts> second) {
+        RpcHandler handler = submissions.reusingArrays(
+                (partition, events) -> partition == 0 ? CompletableFuture.completedFuture(first) : second);
+        Encoder request = new Encoder();
+        for (Bytes part : Run.encode(List.of(new Run(0, Bytes.of(new byte[100_000])), new Run(1, Bytes.EMPTY)))) {
+            request.putRaw(part);
+        }
+        byte[] array = handler.arrayFor(request.size());
+        System.arraycopy(request.array(), 0, array, 0, request.size());
+        handler.handle(new Bytes(array, 0, request.size())).join();
+        return handler.arrayFor(request.size()) == array;
     }
 
     private CompletableFuture<Bytes> submit() {
