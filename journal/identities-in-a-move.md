@@ -28,6 +28,6 @@ The new nodes each held 20 million, so none came twice. 200,000 resends with new
 
 ## Limits
 
-- The new cluster accepts events before the restore, and cannot know the old identities until then. Senders must switch afterwards.
+- The new cluster cannot know the old identities until the restore, so it [stays closed until then](bugs/N-resend-before-restore.md).
 - Until they expire, each event is hashed and looked up once more for each earlier cluster.
 - The file has the old cluster's key for fingerprints, so only an operator's token may take it.

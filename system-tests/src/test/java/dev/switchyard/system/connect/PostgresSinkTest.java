@@ -598,6 +598,7 @@ class PostgresSinkTest {
             TestCluster.await("max-future has passed", () -> Instant.now().isAfter(later));
             Instant sent = send(CLUSTER, "beside", 5);
             // A sender that has switched already.
+            standby.done("reopen");
             Events.send(standby, Events.json("beside", "calls", 70, Instant.now(), 70));
             awaitSealed(CLUSTER, sent);
             sink(CLUSTER, "beside").exits(0);
