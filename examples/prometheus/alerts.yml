@@ -92,6 +92,13 @@ groups:
         annotations:
           summary: "Some replica is down or behind, so one more failure could stop ingest."
           action: "Restart no node until switchyard status says that all have caught up."
+      - alert: SwitchyardGroupsOfTwo
+        expr: max by (job) (switchyard_groups_of_two) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups have voted a silent replica out, and stop whenever one of the other two is down."
+          action: "Bring back the node that switchyard status names, or add one on which its replicas can be rebuilt."
       - alert: SwitchyardNoRoomForReplicas
         expr: max by (job) (switchyard_groups_waiting_for_room) > 0
         for: 1m

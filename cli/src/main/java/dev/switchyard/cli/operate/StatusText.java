@@ -146,7 +146,8 @@ final class StatusText {
         Table table = new Table("GROUP", "LEADER", "REPLICAS", "MOVING TO");
         for (Status.Group group : status.groups()) {
             String replicas = group.replicas().stream()
-                    .map(replica -> replica.node() + " " + (replica.loading() ? "loading" : word(replica.health())))
+                    .map(replica -> replica.node() + " " + (replica.loading() ? "loading" : word(replica.health()))
+                            + (replica.votedOut() ? " (voted out)" : ""))
                     .collect(Collectors.joining(", "));
             List<String> target = group.movingTo();
             table.row(group.group(), group.leader(), replicas, target == null ? null : String.join(", ", target));

@@ -122,6 +122,10 @@ final class ClusterMetrics {
         long leaderless =
                 status.groups().stream().filter(group -> group.leader() == null).count();
         gauge("groups_without_leader", "Replicated logs with no leader.", (double) leaderless);
+        long ofTwo = status.groups().stream()
+                .filter(group -> group.replicas().stream().anyMatch(Status.ReplicaHealth::votedOut))
+                .count();
+        gauge("groups_of_two", "Replicated logs that have voted a replica out.", (double) ofTwo);
         long homeless =
                 status.groups().stream().filter(Status.Group::waitsForRoom).count();
         gauge("groups_waiting_for_room", "Replicated logs whose new replica fits on no node.", (double) homeless);

@@ -199,8 +199,12 @@ public record Status(
         DOWN
     }
 
-    /** One that is {@code loading} has the whole log and votes. It counts as behind only because it still reads its files. */
-    public record ReplicaHealth(String node, Health health, long appliedIndex, boolean loading) {}
+    /**
+     * One that is {@code loading} has the whole log and votes. It counts as behind only because it still reads its files.
+     *
+     * @param votedOut whether the other two count only each other
+     */
+    public record ReplicaHealth(String node, Health health, long appliedIndex, boolean loading, boolean votedOut) {}
 
     /** Replicas on one node that wait at the rejoin gate for the same peers. */
     public record Waiting(String node, List<GroupId> groups, List<String> waitingFor, String advice) {}

@@ -418,13 +418,20 @@ public record StatusReport(
         List<Status.ReplicaHealth> replicas = new ArrayList<>();
         for (String node : roster.nodesOf(group)) {
             ReplicaStatus status = census.replica(group, node, nowMs);
+            boolean votedOut = roster.nodesOf(group).stream()
+                    .map(peer -> census.replica(group, peer, nowMs))
+                    .anyMatch(peer -> peer != null && node.equals(peer.votedOut()));
             if (status == null) {
                 replicas.add(new Status.ReplicaHealth(
-                        node, census.up(node, nowMs) == null ? Health.DOWN : Health.BEHIND, -1, false));
+                        node, census.up(node, nowMs) == null ? Health.DOWN : Health.BEHIND, -1, false, votedOut));
             } else {
                 Health lagging = status.waitingFor().isEmpty() ? Health.BEHIND : Health.WAITING;
                 replicas.add(new Status.ReplicaHealth(
-                        node, status.current() ? Health.CURRENT : lagging, status.appliedIndex(), status.loading()));
+                        node,
+                        status.current() && !votedOut ? Health.CURRENT : lagging,
+                        status.appliedIndex(),
+                        status.loading(),
+                        votedOut));
             }
         }
         return new Status.Group(

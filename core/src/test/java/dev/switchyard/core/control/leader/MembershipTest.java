@@ -289,6 +289,33 @@ class MembershipTest {
     }
 
     @Test
+    void aReplicaThatIsVotedOutIsNotCurrentWhateverItSays() {
+        Rig rig = new Rig();
+        ReplicaStatus ofTwo = new ReplicaStatus(
+                GroupId.LEDGER,
+                false,
+                "n0",
+                1,
+                1,
+                List.of("n0", "n1", "n2"),
+                List.of(),
+                true,
+                false,
+                false,
+                List.of(),
+                "n2");
+        rig.leader.hear(new Heartbeat(rig.nodes.get("n1"), 0, null, 0, List.of(ofTwo), List.of()), rig.nowMs);
+
+        assertThat(rig.status().groups())
+                .flatMap(Status.Group::replicas)
+                .filteredOn(Status.ReplicaHealth::votedOut)
+                .singleElement()
+                .returns("n2", Status.ReplicaHealth::node)
+                .returns(Status.Health.BEHIND, Status.ReplicaHealth::health);
+        assertThat(rig.status().warnings()).anyMatch(line -> line.startsWith("n2 is voted out of 1 of its groups"));
+    }
+
+    @Test
     void statusSaysWhomTheGateWaitsFor() {
         Rig rig = new Rig();
         ReplicaStatus gated = new ReplicaStatus(
