@@ -21,7 +21,13 @@ final class Chains implements AutoCloseable {
     private static final int TAG_BITS = 7;
     private static final int TAG_MASK = (1 << TAG_BITS) - 1;
     private static final int MOST_LINKS = 1 << (Integer.SIZE - TAG_BITS);
-    private static final int LEAST_LINKS = 1 << 10;
+    private static final int LINKS_PER_MARK = 1 << 10;
+    /** Only the blocks of the ring that are in use have memory, so it never has to be copied. */
+    private static final int BLOCK_BITS = 13;
+
+    private static final int BLOCKS = MOST_LINKS >> BLOCK_BITS;
+    private static final int MOST_USED = MOST_LINKS - (2 << BLOCK_BITS);
+    private static final int SPARE_LINKS = Chunk.ENTRIES;
 
     /** The identities from this position on have no earlier link. */
     private record Mark(long position, long link) {}
@@ -29,18 +35,37 @@ final class Chains implements AutoCloseable {
     private final Screen screen;
     private final Tail tail;
     private final ArrayDeque<Mark> marks = new ArrayDeque<>();
-    private OffHeap ring = OffHeap.unset(0);
-    private int capacity;
+    private final long[] blockStarts = new long[BLOCKS];
+    private final ArrayDeque<OffHeap> blocks = new ArrayDeque<>();
+    private long firstBlock;
     private long first;
+    /** Where the tail began when {@link #first} was its first link. */
+    private long firstPosition;
+
     private long end;
-    private long mostOfLate;
 
     /** Adds the whole tail to the screen, and links it. */
     Chains(Screen screen, Tail tail) {
         this.screen = screen;
         this.tail = tail;
-        resize(tail.size());
-        tail.forEach((identities, position) -> takeIn(identities, 0, position));
+        takeInTail();
+    }
+
+    /** One part of all chunks at a time, whose lines fit in the cache. Senders wait for this after an election. */
+    private void takeInTail() {
+        marks.clear();
+        first = end;
+        firstPosition = tail.first();
+        makeRoom(tail.size());
+        Decoded some = new Decoded();
+        for (int part = 0; part < Chunk.PARTS; part++) {
+            for (Chunk chunk : tail.chunks()) {
+                chunk.decode(part, some);
+                takeIn(some, 0, chunk.position());
+            }
+        }
+        takeIn(tail.unsorted(), 0, tail.end() - tail.unsorted().size);
+        marks.add(new Mark(tail.end(), end));
     }
 
     Screen screen() {
@@ -48,7 +73,7 @@ final class Chains implements AutoCloseable {
     }
 
     long memoryBytes() {
-        return screen.memoryBytes() + ring.bytes();
+        return screen.memoryBytes() + ((long) blocks.size() * Long.BYTES << BLOCK_BITS);
     }
 
     /** The link that the next event takes. */
@@ -59,59 +84,53 @@ final class Chains implements AutoCloseable {
     /** Makes room for so many more links. Call it before their identities join the tail. */
     void reserve(int more) {
         while (!marks.isEmpty() && marks.element().position <= tail.first()) {
+            firstPosition = marks.element().position;
             first = marks.remove().link;
         }
-        if (end - first + more > capacity) {
-            if (end - first > tail.size() + tail.size() / 4 + Chunk.ENTRIES) {
-                // Many events were refused, and their links are of no use.
-                marks.clear();
-                first = end;
-                resize(tail.size() + tail.size() / 2 + more);
-                tail.forEach((identities, position) -> takeIn(identities, 0, position));
-            } else {
-                resize(end - first + more);
-            }
+        long lastMarked = marks.isEmpty() ? tail.first() : marks.getLast().position;
+        if (tail.end() >= lastMarked + LINKS_PER_MARK) {
+            marks.add(new Mark(tail.end(), end));
         }
-        mostOfLate = Math.max(mostOfLate, end - first + more);
-        mark(tail.end());
+        if (end - first > 3 * (tail.end() - firstPosition) + SPARE_LINKS || end - first + more >= MOST_USED) {
+            takeInTail(); // Many events were refused, and their links are of no use.
+        }
+        makeRoom(more);
     }
 
-    private void mark(long position) {
-        if (position >= (marks.isEmpty() ? tail.first() : marks.getLast().position) + LEAST_LINKS) {
-            marks.add(new Mark(position, end));
-        }
-    }
-
-    /** Gives back the room that it has not needed since the last call. */
-    void shrink() {
-        reserve(0);
-        if (capacity > Math.max(LEAST_LINKS, 4 * mostOfLate)) {
-            resize(mostOfLate);
-        }
-        mostOfLate = 0;
-    }
-
-    private void resize(long links) {
-        if (links >= MOST_LINKS) {
+    private void makeRoom(long more) {
+        if (end - first + more >= MOST_USED) {
             throw new IllegalStateException(tail.size() + " identities are in no table");
         }
-        int wanted = (int) Math.max(LEAST_LINKS, 2 * Long.highestOneBit(links));
-        OffHeap moved = OffHeap.unset((long) wanted * Long.BYTES);
-        for (long link = first; link < end; link++) {
-            UNSAFE.putLong(moved.start() + (link & (wanted - 1)) * Long.BYTES, UNSAFE.getLong(address(link)));
+        for (long next = firstBlock + blocks.size(); next <= (end + more) >> BLOCK_BITS; next++) {
+            OffHeap block = hasSpareBlock() ? takeOldestBlock() : OffHeap.unset(Long.BYTES << BLOCK_BITS);
+            blocks.add(block);
+            blockStarts[(int) next & (BLOCKS - 1)] = block.start();
         }
-        ring.free();
-        ring = moved;
-        capacity = wanted;
+    }
+
+    private boolean hasSpareBlock() {
+        return firstBlock < first >> BLOCK_BITS;
+    }
+
+    private OffHeap takeOldestBlock() {
+        firstBlock++;
+        return blocks.remove();
+    }
+
+    /** Gives back the room that it does not need now, when a generation ends and the tail is at its longest. */
+    void shrink() {
+        reserve(0);
+        while (firstBlock + blocks.size() / 4 < first >> BLOCK_BITS) {
+            takeOldestBlock().free();
+        }
     }
 
     private long address(long link) {
-        return ring.start() + (link & (capacity - 1)) * Long.BYTES;
+        return blockStarts[(int) (link >> BLOCK_BITS) & (BLOCKS - 1)] + (link & ((1 << BLOCK_BITS) - 1)) * Long.BYTES;
     }
 
     /** Screens and links a list from a place on, which is at that position. */
     void takeIn(Decoded identities, int place, long position) {
-        mark(position);
         for (int from = place; from < identities.size; from += Screen.BATCH) {
             int until = Math.min(identities.size, from + Screen.BATCH);
             screen.prefetch(identities.highs, from, until);
@@ -171,6 +190,6 @@ final class Chains implements AutoCloseable {
     @Override
     public void close() {
         screen.close();
-        ring.free();
+        blocks.forEach(OffHeap::free);
     }
 }

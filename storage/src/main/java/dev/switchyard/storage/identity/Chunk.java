@@ -80,16 +80,15 @@ final class Chunk {
         return false;
     }
 
-    /** Replaces the list's contents. */
-    void decode(Decoded into) {
+    /** Replaces the list's contents with one part. */
+    void decode(int part, Decoded into) {
         into.size = 0;
-        into.extend(count());
-        for (int part = 0; part < PARTS; part++) {
-            for (int i = before[part]; i < before[part + 1]; i++) {
-                long at = memory.start() + (long) i * ENTRY_BYTES;
-                into.highs[i] = (long) part << -Byte.SIZE | UNSAFE.getLong(at + SegmentFormat.UPPER_AT) >>> Byte.SIZE;
-                into.lows[i] = UNSAFE.getInt(at);
-            }
+        into.extend(count(part));
+        long start = address(part);
+        for (int i = 0; i < into.size; i++) {
+            long at = start + (long) i * ENTRY_BYTES;
+            into.highs[i] = (long) part << -Byte.SIZE | UNSAFE.getLong(at + SegmentFormat.UPPER_AT) >>> Byte.SIZE;
+            into.lows[i] = UNSAFE.getInt(at);
         }
     }
 }

@@ -188,7 +188,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         if (!tail.isClaimed(identities)) {
             screens.follow(identities);
         }
-        if ((tail.openCount() >= SEGMENT_ENTRIES || screens.awaitsSeal()) && identities.size() > 0) {
+        if (tail.openCount() >= SEGMENT_ENTRIES && identities.size() > 0) {
             seal(null);
         }
         tail.add(identities.size(), new EventTimes(earliestS, latestS));

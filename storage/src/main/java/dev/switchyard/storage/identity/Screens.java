@@ -17,12 +17,12 @@ final class Screens implements AutoCloseable {
     private static final int WORN_BITS_EACH = 7;
     /** With fewer, even a complete screen is worse than one of the tail alone, since its chains are long. */
     private static final int USELESS_BITS_EACH = 4;
-    /** Just after a seal, when a change of screens costs least, it does not wait for as much wear. */
-    private static final int DUE_BITS_EACH = 9;
-
-    private static final int SHORT_TAIL = 500_000;
+    /** Early enough for it to last until the tail is short. */
+    private static final int DUE_BITS_EACH = 11;
     /** The store's thread adds the tail to a new screen, so a longer one is left until it is sealed. */
-    private static final int LONG_TAIL = 2_000_000;
+    private static final int SHORT_TAIL = 800_000;
+    /** A screen of this size outlasts the longest tail, so a store gets there in few steps. */
+    private static final int LASTING_ENTRIES = 8_000_000;
     /** A growing store plans far ahead, since bits cost less than builds. */
     private static final int GROWTH = 4;
 
@@ -43,7 +43,6 @@ final class Screens implements AutoCloseable {
     /** Built, but for the newest identities. */
     private @Nullable Built next;
 
-    private boolean nextHasWaited;
     private boolean leading;
     private boolean askedOfLate;
 
@@ -66,7 +65,10 @@ final class Screens implements AutoCloseable {
         askedOfLate = true;
         int leastBits = leading && complete ? USELESS_BITS_EACH : WORN_BITS_EACH;
         if (chains == null || chains.screen().hasFewerBitsEach(leastBits)) {
-            use(new Screen(2 * tail.size()), volumes.tabled().isEmpty());
+            // It must last while the tables are read for a complete one.
+            use(
+                    new Screen(2 * tail.size() + volumes.unindexedEntries() / 32),
+                    volumes.tabled().isEmpty());
         }
         return Objects.requireNonNull(chains);
     }
@@ -131,22 +133,18 @@ final class Screens implements AutoCloseable {
         if (behind.plan.throughSerial < volumes.tabledThroughSerial()) {
             List<Segment> missed = segments(segment -> segment.serial() > behind.plan.throughSerial);
             next = null;
-            nextHasWaited = true;
             return new Plan(
                     () -> behind.screen.with(missed, cancelled),
                     volumes.tabledThroughSerial(),
                     behind.plan.memoryBytes);
         }
-        if (tail.size() <= LONG_TAIL || nextHasWaited || 2 * tail.size() > entries) {
+        if (tail.size() <= SHORT_TAIL
+                || !complete
+                || Objects.requireNonNull(chains).screen().hasFewerBitsEach(USELESS_BITS_EACH + 1)) {
             next = null;
             use(behind.screen, true);
         }
         return null;
-    }
-
-    /** Whether a new leader's next screen waits for a shorter tail, which it cannot afford to. */
-    boolean awaitsSeal() {
-        return next != null && !complete && tail.openCount() > LONG_TAIL / 2;
     }
 
     private boolean isDue(long entries, long expected) {
@@ -155,7 +153,7 @@ final class Screens implements AutoCloseable {
         boolean cheap = screen.entries() > GROWTH * entries && screen.hasFewerBitsEach(2 * DUE_BITS_EACH);
         return !complete
                 || cheap
-                || screen.hasFewerBitsEach(tail.size() <= SHORT_TAIL ? DUE_BITS_EACH : WORN_BITS_EACH)
+                || screen.hasFewerBitsEach(DUE_BITS_EACH)
                 || screen.memoryBytes() > GROWTH * Screen.bytesFor(expected);
     }
 
@@ -163,12 +161,12 @@ final class Screens implements AutoCloseable {
     private long expected(long entries, long volumeEntries) {
         List<Volume> indexed = volumes.indexed();
         long last = indexed.isEmpty() ? 0 : indexed.get(indexed.size() - 1).entries();
-        return Math.max(entries, Math.min(Math.max(GROWTH * entries, last), volumeEntries * 3 / 4));
+        long grown = Math.max(GROWTH * entries, Math.min(GROWTH * GROWTH * entries, LASTING_ENTRIES));
+        return Math.max(entries, Math.min(Math.max(grown, last), volumeEntries * 3 / 4));
     }
 
     private Plan plan(long expected, BooleanSupplier cancelled) {
         List<Segment> wanted = segments(segment -> true);
-        nextHasWaited = false;
         return new Plan(
                 () -> new Screen(expected).with(wanted, cancelled),
                 volumes.tabledThroughSerial(),

@@ -12,11 +12,6 @@ import java.util.List;
  * only a leader needs one.
  */
 final class Tail implements AutoCloseable {
-    interface Taker {
-        /** @param position that of the list's first */
-        void accept(Decoded identities, long position);
-    }
-
     private final List<Chunk> chunks = new ArrayList<>();
     /** Memory that is new to the process costs more to touch than these cost to sort. */
     private final ArrayDeque<OffHeap> spare = new ArrayDeque<>();
@@ -133,18 +128,13 @@ final class Tail implements AutoCloseable {
     void release(int count) {
         long until = first() + count;
         while (first() < until) {
-            Chunk chunk = chunks.remove(0);
-            if (chunk.count() == Chunk.ENTRIES) {
-                spare.push(chunk.memory());
-            } else {
-                chunk.memory().free();
-            }
+            spare.push(chunks.remove(0).memory());
         }
     }
 
     /** Gives back the room that it has not needed since the last call. */
     void shrink() {
-        freeSpare();
+        freeSpare(chunks.size() / 4);
         int needed = Math.max(mostUnsorted, unsorted.size);
         if (unsorted.highs.length > 4 * needed) {
             unsorted.highs = Arrays.copyOf(unsorted.highs, 2 * needed);
@@ -171,23 +161,19 @@ final class Tail implements AutoCloseable {
     }
 
     /** Oldest first. */
-    void forEach(Taker taker) {
-        Decoded decoded = new Decoded();
-        for (Chunk chunk : chunks) {
-            chunk.decode(decoded);
-            taker.accept(decoded, chunk.position());
-        }
-        taker.accept(unsorted, unsortedAt);
+    List<Chunk> chunks() {
+        return chunks;
     }
 
-    private void freeSpare() {
-        spare.forEach(OffHeap::free);
-        spare.clear();
+    private void freeSpare(int kept) {
+        while (spare.size() > kept) {
+            spare.pop().free();
+        }
     }
 
     @Override
     public void close() {
-        freeSpare();
+        freeSpare(0);
         chunks.forEach(chunk -> chunk.memory().free());
         chunks.clear();
     }

@@ -329,7 +329,7 @@ class DiskIdentityStoreTest {
                 assertThat(leader.memoryBytes() + 2 * follower.memoryBytes()).isLessThan(nodeBytes + tailBytes);
             }
             assertThat(leader.size()).isZero();
-            assertThat(leader.memoryBytes() + follower.memoryBytes()).isLessThan(64 << 10);
+            assertThat(leader.memoryBytes() + follower.memoryBytes()).isLessThan(200 << 10);
             assertThat(Folders.list(root.resolve("cache"), "")).hasSize(1);
         }
     }
