@@ -73,7 +73,7 @@ final class Chains implements AutoCloseable {
     }
 
     long memoryBytes() {
-        return screen.memoryBytes() + ((long) blocks.size() * Long.BYTES << BLOCK_BITS);
+        return screen.memoryBytes() + (long) blocks.size() * (Long.BYTES << BLOCK_BITS);
     }
 
     /** The link that the next event takes. */

@@ -26,6 +26,8 @@ final class IndexWriter {
     private static final int MOST_SLICE_ENTRIES = 1 << 20;
     /** One sync of a large file would hold up the logs' syncs behind it. */
     private static final int BYTES_PER_SYNC = 4 << 20;
+    /** A node's stores index at about the same time, and must leave the logs the last of the disk. */
+    private static final int ROOM_FOR_FILES = 4;
 
     private final IndexFile file;
     private final FilterSolver solver;
@@ -56,9 +58,12 @@ final class IndexWriter {
                 Filter.of(entries, slices),
                 1 + entries / slices / MEAN_PAGE_ENTRIES,
                 segments.stream().map(Segment::key).toList());
+        if (writer.folder().toFile().getUsableSpace() < ROOM_FOR_FILES * file.pagePosition(file.pages())) {
+            throw new IOException("too little disk is free");
+        }
         try (FileChannel out = writer.create(file.path());
                 SegmentReader reader = new SegmentReader()) {
-            new IndexWriter(file).write(segments, reader, out);
+            new IndexWriter(file).write(segments, reader, writer, out);
         } catch (IOException | RuntimeException e) {
             Files.deleteIfExists(file.path());
             throw e;
@@ -67,9 +72,11 @@ final class IndexWriter {
     }
 
     /** The header is written after the rest is synced, so a file that opens is not torn. */
-    private void write(List<Segment> segments, SegmentReader reader, FileChannel out) throws IOException {
+    private void write(List<Segment> segments, SegmentReader reader, SegmentWriter writer, FileChannel out)
+            throws IOException {
         int slices = file.filter().slices();
         for (int slice = 0; slice < slices; slice++) {
+            writer.requireOpen(); // A closed store keeps its memory until this ends.
             gather(slice, segments, reader);
             writePages(slice, out);
             writeLayers(slice, out);

@@ -11,7 +11,7 @@ import java.util.List;
 public record MemoryShare(long volumeEntries, double leaderBits, double followerBits) {
     public static final MemoryShare FIRST = new MemoryShare(Long.MAX_VALUE, 0, 0);
 
-    /** A full store has about so many. More would cost look-ups and reads, and fewer would leave more in tables. */
+    /** A store fills in so many steps. More would need more merging, and fewer would leave more in tables. */
     static final int VOLUMES = 24;
 
     /**

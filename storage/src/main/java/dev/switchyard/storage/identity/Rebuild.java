@@ -21,11 +21,15 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups, List<Segment> witho
     private static final int MOST_TABLES = 256;
 
     private static final int MOST_TABLED_ENTRIES = 1 << 28;
-    private static final int MOST_INDEXES = 32;
-    /** An index is kept until its last segment is forgotten, so it is kept to a share of the store, unless it is small anyway. */
-    private static final int SHARE = 12;
+    /** Past this, indexes are merged if that makes them far larger: see {@code journal/identities-for-a-day.md}. */
+    private static final int FEW_INDEXES = 8;
 
-    private static final int MOST_ENTRIES = 1 << 30;
+    private static final double WORTHWHILE_GAIN = 3.3;
+    private static final int MOST_INDEXES = 32;
+    /** An index is kept until its last segment is forgotten, so it must stay a share of the store. */
+    private static final int MOST_MERGED_VOLUMES = 8;
+
+    private static final int MOST_ENTRIES = 1_500_000_000;
     private static final int TINY_ENTRIES = 1 << 13;
     private static final int SMALL_ENTRIES = 1 << 19;
     private static final int JOINED_ENTRIES = 1_500_000;
@@ -69,7 +73,7 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups, List<Segment> witho
                 && volume.entries() / volume.segments().size()
                         < (many && volume.last().isExpiredAt(served) ? SMALL_ENTRIES : TINY_ENTRIES);
         Rebuild join = files > FEW_FILES ? joiningFiles(all, points, hasSmallFiles) : null;
-        return join == null && volumes.indexed().size() > MOST_INDEXES ? mergingIndexes(volumes) : join;
+        return join == null && volumes.indexed().size() > FEW_INDEXES ? mergingIndexes(volumes, volumeEntries) : join;
     }
 
     /** Of as many volumes without an index as one index should take. */
@@ -90,9 +94,10 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups, List<Segment> witho
      * The run whose largest index grows most, so that no identity is read often. Among runs that are about as good it
      * takes the oldest, which leaves no small index between two large ones.
      */
-    private static @Nullable Rebuild mergingIndexes(Volumes volumes) {
+    private static @Nullable Rebuild mergingIndexes(Volumes volumes, long volumeEntries) {
         List<Volume> all = volumes.all();
-        long mostEntries = Math.max(SMALL_ENTRIES, Math.min(MOST_ENTRIES, volumes.entries() / SHARE));
+        long mostEntries = Math.min(MOST_ENTRIES, MOST_MERGED_VOLUMES * volumeEntries);
+        double leastGain = volumes.indexed().size() > MOST_INDEXES ? 1 : WORTHWHILE_GAIN;
         List<Volume> best = List.of();
         int bestFrom = -1;
         double bestGain = 0;
@@ -104,7 +109,7 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups, List<Segment> witho
                 entries += all.get(last).entries();
                 largest = Math.max(largest, all.get(last).entries());
                 double gain = (double) entries / largest;
-                if (gain >= (from == bestFrom ? bestGain : 1.25 * bestGain)) {
+                if (gain >= leastGain && gain >= (from == bestFrom ? bestGain : 1.25 * bestGain)) {
                     bestGain = gain;
                     bestFrom = from;
                     best = List.copyOf(all.subList(from, last + 1));

@@ -46,7 +46,7 @@ final class SegmentWriter implements AutoCloseable {
 
     private boolean deleting;
     private volatile boolean failing;
-    private boolean closed;
+    private volatile boolean closed;
 
     SegmentWriter(Path folder, Executor background, Executor syncer) {
         this.folder = folder;
@@ -94,11 +94,15 @@ final class SegmentWriter implements AutoCloseable {
 
     /** For a file that the caller writes. Once it is closed, the folder may belong to another store, or be going. */
     synchronized FileChannel create(Path file) throws IOException {
+        requireOpen();
+        return FileChannel.open(
+                file, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE);
+    }
+
+    void requireOpen() throws IOException {
         if (closed) {
             throw new IOException("the identity store is closed");
         }
-        return FileChannel.open(
-                file, StandardOpenOption.CREATE, StandardOpenOption.TRUNCATE_EXISTING, StandardOpenOption.WRITE);
     }
 
     /** On the caller's thread. The caller must close the table. */

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * nothing to make. Later a run of them gets an {@link IndexFile}, whose {@link Filter} takes far less memory.
  */
 final class Volume implements AutoCloseable {
+    /** The rest wait until the volumes that a new one replaces have left memory. */
+    private static final int FIRST_LAYERS = 3;
+
     /** An index may name segments that this replica no longer has. */
     private final List<@Nullable Segment> byStamp;
 
@@ -60,14 +63,14 @@ final class Volume implements AutoCloseable {
         }
     }
 
-    /** Reads and checks the segments, and stores their index, on any thread. It holds about so much of its filter. */
+    /** Reads and checks the segments, and stores their index, on any thread. It holds at most about so much of its filter. */
     static Volume indexed(List<Segment> segments, double bitsEach, SegmentWriter writer) throws IOException {
         IndexFile index = IndexWriter.write(segments, writer);
         segments.forEach(Segment::dropDirectory);
         Volume volume = new Volume(new ArrayList<>(segments), null, index);
         double wanted = bitsEach * index.entries() / Byte.SIZE / index.filter().layerBytes();
         try {
-            for (int layer = 0; layer < Math.min(Filter.LAYERS, wanted); layer++) {
+            for (int layer = 0; layer < Math.min(FIRST_LAYERS, wanted); layer++) {
                 volume.layers[layer] = index.readLayer(layer);
             }
         } catch (UncheckedIOException e) {

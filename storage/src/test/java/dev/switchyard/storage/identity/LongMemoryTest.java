@@ -100,6 +100,38 @@ class LongMemoryTest {
     }
 
     @Test
+    void indexesAreMergedSoThatTheyStayFewAndLoseNoIdentity() throws IOException {
+        allowance = new Allowance(48, Allowance.FOR_EVER_S, new MemoryShare(20_000, 12, 12));
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            for (int generation = 0; generation < 100; generation++) {
+                fill(store, 1, 10_000);
+                assertThat(Folders.list(root.resolve("a"), IndexFile.FILE_PREFIX))
+                        .hasSizeLessThan(14);
+            }
+            for (Model.Entry entry : model.log.subList(52, 100)) {
+                assertThat(Model.count(store, entry.ids())).isEqualTo(10_000);
+            }
+        }
+    }
+
+    /** So many that share their top bits fill a page, and crowd one place of the filter. */
+    @Test
+    void fingerprintsThatCrowdTogetherAreEachFoundAndNoOther() throws IOException {
+        allowance = Model.forEver(new MemoryShare(20_000, 18, 18));
+        List<Model.Id> crowd = new Model(77)
+                .append(6000, true, 5).ids().stream()
+                        .map(id -> new Model.Id(id.high() | -1L << 40, id.low()))
+                        .toList();
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            store.add(Model.fingerprints(crowd.subList(0, 3000)), 0, 0);
+            fill(store, 10, 5000);
+            assertThat(Model.count(store, crowd.subList(0, 3000))).isEqualTo(3000);
+            assertThat(Model.count(store, crowd.subList(3000, 6000))).isZero();
+            model.check(store);
+        }
+    }
+
+    @Test
     void aSearchThatBetterFiltersHaveOvertakenStartsAgain() throws IOException {
         allowance = Model.forEver(new MemoryShare(10_000, 18, 0));
         try (DiskIdentityStore store = open("a", null, -1)) {
