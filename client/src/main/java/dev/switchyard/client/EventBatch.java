@@ -46,8 +46,8 @@ public final class EventBatch {
             head.putValue(events, amountOf(event.value()));
             ownData.clear()
                     .putAll(members == null ? Map.of() : members)
-                    .writeTo(events, EventFormat.isClamped(timeNanos) ? time.toString() : null);
-            head.end(events);
+                    .endEvent(head, events, EventFormat.isClamped(timeNanos) ? time.toString() : null);
+
             size++;
             start = events.size();
         } catch (IllegalArgumentException e) {
@@ -103,8 +103,8 @@ public final class EventBatch {
                         "the scale is " + scale + "; it must be 0 to " + Amount.MAX_NARROW_SCALE);
             }
             head.putValue(events, amount.set(unscaled, scale));
-            (data == null ? NO_DATA : data).writeTo(events, null);
-            head.end(events);
+            (data == null ? NO_DATA : data).endEvent(head, events, null);
+
         } catch (IllegalArgumentException e) {
             return takeBack(start, e);
         }

@@ -59,17 +59,38 @@ public final class Encoder {
 
     public Encoder putVarint(long value) {
         reserve(10);
-        long rest = value;
-        while ((rest & ~0x7FL) != 0) {
-            array[size++] = (byte) (rest | 0x80);
-            rest >>>= 7;
-        }
-        array[size++] = (byte) rest;
+        size = putVarintAt(array, size, value);
         return this;
     }
 
+    /** Returns where it ends. */
+    public static int putVarintAt(byte[] array, int offset, long value) {
+        if (value >>> 7 == 0) {
+            array[offset] = (byte) value;
+            return offset + 1;
+        }
+        return putLongVarintAt(array, offset, value);
+    }
+
+    private static int putLongVarintAt(byte[] array, int offset, long value) {
+        int at = offset;
+        long rest = value;
+        while ((rest & ~0x7FL) != 0) {
+            array[at++] = (byte) (rest | 0x80);
+            rest >>>= 7;
+        }
+        array[at] = (byte) rest;
+        return at + 1;
+    }
+
     public Encoder putSigned(long value) {
-        return putVarint((value << 1) ^ (value >> 63));
+        reserve(10);
+        size = putSignedAt(array, size, value);
+        return this;
+    }
+
+    public static int putSignedAt(byte[] array, int offset, long value) {
+        return putVarintAt(array, offset, (value << 1) ^ (value >> 63));
     }
 
     /** Appends bytes with no length in front. */
@@ -82,7 +103,7 @@ public final class Encoder {
 
     /** As {@link #putRaw}, but quicker for a short text. */
     public Encoder putWords(byte[] source, int offset, int length) {
-        reserve(length + 2 * Long.BYTES);
+        reserve(length + Words.COPY_SLACK);
         Words.copy(source, offset, array, size, length);
         size += length;
         return this;

@@ -23,6 +23,7 @@ public final class EventReader {
 
     private int restOffset;
     private int restLength;
+    private int cutsLength;
 
     public EventReader(Bytes run) {
         in = new Decoder(run);
@@ -40,7 +41,7 @@ public final class EventReader {
         seriesLength = (char) sizes;
         sourceKeyLength = (char) (sizes >>> 16);
         scale = (byte) (sizes >>> 32);
-        restLength = (int) (sizes >>> 40);
+        restLength = (int) ((sizes & Long.MAX_VALUE) >>> 40);
         in.skip(seriesLength + sourceKeyLength);
         storedIdLength = in.getInt();
         // Without a branch, since kinds of id may be mixed at random.
@@ -50,6 +51,8 @@ public final class EventReader {
             readOtherValue();
         }
         restOffset = in.skip(restLength);
+        cutsLength = sizes < 0 ? in.getByte() * EventFormat.CUT_BYTES : 0;
+        in.skip(cutsLength);
         return true;
     }
 
@@ -239,6 +242,16 @@ public final class EventReader {
 
     public int restLength() {
         return restLength;
+    }
+
+    /** After their count. They are the end of the event. */
+    public int cutsOffset() {
+        return in.position() - cutsLength;
+    }
+
+    /** In bytes; 0 if it has none. */
+    public int cutsLength() {
+        return cutsLength;
     }
 
     public Bytes rest() {

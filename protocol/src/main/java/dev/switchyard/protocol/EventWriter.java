@@ -36,13 +36,18 @@ public final class EventWriter {
         restStart = out.size();
     }
 
-    /** Returns the length of the rest. */
-    public int end(Encoder out) {
+    /** Call it after the rest. */
+    public void end(Encoder out) {
+        end(out, Bytes.EMPTY.array(), 0);
+    }
+
+    /** @param cuts of the rest, without their count */
+    public void end(Encoder out, byte[] cuts, int cutsLength) {
         int series = seriesEnd - start - EventFormat.HEAD_BYTES;
-        long source = (long) sourceEnd - seriesEnd;
-        long rest = (long) out.size() - restStart;
-        Encoder.putFixedAt(
-                out.array(), start + 2 * Long.BYTES, series | source << 16 | (scale & 0xFFL) << 32 | rest << 40);
-        return (int) rest;
+        long sizes = EventFormat.sizes(series, sourceEnd - seriesEnd, scale, out.size() - restStart, cutsLength > 0);
+        Encoder.putFixedAt(out.array(), start + 2 * Long.BYTES, sizes);
+        if (cutsLength > 0) {
+            out.putByte(cutsLength / EventFormat.CUT_BYTES).putWords(cuts, 0, cutsLength);
+        }
     }
 }

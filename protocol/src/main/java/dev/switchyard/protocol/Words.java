@@ -5,6 +5,9 @@ public final class Words {
     public static final long ONES = 0x0101010101010101L;
     public static final long HIGH_BITS = ONES << 7;
 
+    /** How many bytes {@link #copy} may write past a text. */
+    public static final int COPY_SLACK = 4 * Long.BYTES;
+
     private Words() {}
 
     /** Eight bytes with the first one lowest, and zeros past the array's end. */
@@ -22,7 +25,12 @@ public final class Words {
 
     /** Keeps a word's first bytes: none for 0 or less, and all for 8 or more. */
     public static long mask(int bytes) {
-        int half = Math.max(0, Math.min(Long.BYTES, bytes)) * (Byte.SIZE / 2);
+        return firstBytes(Math.max(0, Math.min(Long.BYTES, bytes)));
+    }
+
+    /** As {@link #mask}, for 0 to 8. */
+    public static long firstBytes(int bytes) {
+        int half = bytes * (Byte.SIZE / 2);
         return (1L << half << half) - 1; // A shift by 64 would be none.
     }
 
@@ -56,13 +64,12 @@ public final class Words {
         return (int) (quads * 10_000 + (quads >>> 32));
     }
 
-    /** Copies a text, and up to 16 bytes after it, for which the target must have room. */
+    /** Copies a text, and up to {@link #COPY_SLACK} bytes after it, for which the target must have room. */
     public static void copy(byte[] from, int offset, byte[] to, int at, int length) {
-        if (length > 2 * Long.BYTES || offset > from.length - 2 * Long.BYTES) {
+        if (length > COPY_SLACK || offset > from.length - COPY_SLACK) {
             System.arraycopy(from, offset, to, at, length);
         } else {
-            Encoder.putFixedAt(to, at, Decoder.fixedAt(from, offset));
-            Encoder.putFixedAt(to, at + Long.BYTES, Decoder.fixedAt(from, offset + Long.BYTES));
+            System.arraycopy(from, offset, to, at, COPY_SLACK); // A constant length needs no branch.
         }
     }
 
@@ -76,6 +83,12 @@ public final class Words {
     }
 
     public static boolean same(byte[] one, int oneOffset, byte[] other, int otherOffset, int length) {
+        return length <= Long.BYTES
+                ? ((at(one, oneOffset) ^ at(other, otherOffset)) & firstBytes(length)) == 0
+                : sameWords(one, oneOffset, other, otherOffset, length);
+    }
+
+    private static boolean sameWords(byte[] one, int oneOffset, byte[] other, int otherOffset, int length) {
         long difference = 0;
         int done = 0;
         for (; length - done > Long.BYTES; done += Long.BYTES) {

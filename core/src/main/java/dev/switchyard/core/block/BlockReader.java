@@ -19,7 +19,7 @@ public final class BlockReader {
     public static final int MAX_STRETCH = 256;
 
     /** Reads as columns of no events. */
-    private static final Bytes NO_EVENTS = Bytes.of(new byte[32]);
+    private static final Bytes NO_EVENTS = Bytes.of(new byte[48]);
 
     private final EventBlock block;
     private final Dictionary names;
@@ -32,9 +32,10 @@ public final class BlockReader {
     private final PackedNumbers digits;
     private final Bytes wideAmounts;
     private final PackedNumbers idLengths;
-    private final Bytes ids;
-    private final Bytes restColumns;
+    private final Bytes storedIds;
+    private final Bytes lastColumns;
     private final Amount value = new Amount();
+    private @Nullable Bytes wholeIds;
     private int @Nullable [] idStarts;
     private @Nullable RestReader rests;
 
@@ -62,8 +63,8 @@ public final class BlockReader {
         digits = new PackedNumbers(in, count);
         wideAmounts = in.getBytes();
         idLengths = new PackedNumbers(in, count);
-        ids = in.getBytes();
-        restColumns = in.getRest();
+        storedIds = in.getBytes();
+        lastColumns = in.getRest();
     }
 
     /** The columns of series, times and amounts, laid out as a block whose other columns are blank. */
@@ -153,6 +154,7 @@ public final class BlockReader {
         long[] bySeries = names.series().hashes(key.series);
         long[] bySource = names.sources().hashes(key.source);
         IdentityParts parts = new IdentityParts(Math.min(count, MAX_STRETCH));
+        Bytes ids = ids();
         int idStart = ids.offset();
         while (nextStretch() > 0) {
             prefetch(bySeries);
@@ -239,7 +241,16 @@ public final class BlockReader {
     public String id() {
         int[] starts = idStarts == null ? findIdStarts() : idStarts;
         idStarts = starts;
-        return EventFormat.idText(ids.array(), ids.offset() + starts[at], idLength(at), hasPackedId(at));
+        return EventFormat.idText(ids().array(), ids().offset() + starts[at], idLength(at), hasPackedId(at));
+    }
+
+    private Bytes ids() {
+        if (wholeIds == null) {
+            wholeIds = block.shapes() == null
+                    ? IdColumn.expand(idLengths, storedIds, new Decoder(lastColumns), count)
+                    : storedIds;
+        }
+        return wholeIds;
     }
 
     private int[] findIdStarts() {
@@ -251,7 +262,7 @@ public final class BlockReader {
     }
 
     private boolean hasPackedId(int event) {
-        return idLengths.get(event) == ColumnWriter.PACKED_ID;
+        return idLengths.get(event) == IdColumn.PACKED;
     }
 
     private int idLength(int event) {
@@ -278,7 +289,11 @@ public final class BlockReader {
 
     private RestReader rests() {
         if (rests == null) {
-            rests = new RestReader(new Decoder(restColumns), count, names.rests());
+            Decoder in = new Decoder(lastColumns);
+            in = block.shapes() == null
+                    ? IdColumn.skipPrefix(in, count)
+                    : new Decoder(names.shapes().convert(in, count));
+            rests = new RestReader(in, count, names.pieces());
         }
         return rests;
     }

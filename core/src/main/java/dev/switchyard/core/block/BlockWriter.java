@@ -97,7 +97,9 @@ public final class BlockWriter {
 
     /** Appends some valid events of the run that this writer has just numbered. */
     public void add(ScannedRun run, int[] chosen, int count) {
-        columns.add(run, chosen, count);
+        for (int i = 0; i < count; i++) {
+            columns.add(run, chosen[i]);
+        }
     }
 
     /** About how large the block is so far. */
@@ -131,12 +133,7 @@ public final class BlockWriter {
     public EventBlock take(boolean renumber) {
         RestWriter rests = columns.rests;
         EventBlock block = new EventBlock(
-                fresh,
-                series.takeDefined(),
-                sources.takeDefined(),
-                rests.takeShapes(),
-                rests.takeWords(),
-                columns.take());
+                fresh, series.takeDefined(), sources.takeDefined(), rests.takePieces(), columns.take(), null);
         fresh = renumber || series.isNearlyFull() || sources.isNearlyFull();
         if (fresh) {
             series.clear();

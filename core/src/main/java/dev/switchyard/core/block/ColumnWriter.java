@@ -14,7 +14,7 @@ import dev.switchyard.protocol.EventFormat;
  * sources   numbers
  * times     a varint unit in nanoseconds; then numbers of such units since 1970
  * amounts   numbers of scales, or ABSENT or WIDE; numbers of digits, or places in the bytes that follow; bytes of wide amounts
- * ids       numbers of lengths, or PACKED_ID for 16 bytes of UUID; bytes
+ * ids       see {@link IdColumn}
  * rests     see {@link RestWriter}
  * padding   8 bytes, so that the last number can be read with one load
  * </pre>
@@ -22,13 +22,13 @@ import dev.switchyard.protocol.EventFormat;
 final class ColumnWriter {
     static final int ABSENT = EventFormat.ABSENT;
     static final int WIDE = EventFormat.WIDE;
-    static final int PACKED_ID = 0;
 
     /** About what an event's numbers take. */
     private static final int NUMBER_BYTES = 10;
-    /** Its time and amount, and the numbers of its names, id, scale and shape. */
-    private static final int WIDEST_NUMBER_BYTES = 28;
+    /** Its time and amount, and the numbers of its names, id, scale and rest. */
+    private static final int WIDEST_NUMBER_BYTES = 30;
 
+    final IdColumn ids = new IdColumn();
     final RestWriter rests;
 
     private final NumberColumn series = new NumberColumn();
@@ -36,11 +36,11 @@ final class ColumnWriter {
     private final NumberColumn times = new NumberColumn();
     private final NumberColumn scales = new NumberColumn();
     private final NumberColumn digits = new NumberColumn();
-    private final NumberColumn idLengths = new NumberColumn();
+
     private final Encoder wideAmounts = new Encoder();
-    private final Encoder ids = new Encoder();
+
     private final Encoder out = new Encoder();
-    private long[] gathered = {};
+
     private long timeUnitNanos = 1_000_000;
 
     ColumnWriter() {
@@ -51,53 +51,13 @@ final class ColumnWriter {
         this.rests = rests;
     }
 
-    /** A column at a time, so that each loop is short and its branches always go one way. */
-    void add(ScannedRun run, int[] chosen, int count) {
-        if (gathered.length < Math.min(count, RestWriter.MAX_BATCH)) {
-            gathered = new long[Math.min(2 * count, RestWriter.MAX_BATCH)];
-        }
-        for (int from = 0; from < count; from += gathered.length) {
-            int events = Math.min(gathered.length, count - from);
-            series.addAll(gather(run.series, chosen, from, events), events);
-            sources.addAll(gather(run.sources, chosen, from, events), events);
-            idLengths.addAll(gather(run.storedIdLengths, chosen, from, events), events);
-            scales.addAll(gather(run.scales, chosen, from, events), events);
-            addTimes(run.timesNanos(), chosen, from, events);
-            addDigits(run, chosen, from, events);
-            addIds(run, chosen, from, events);
-            rests.add(run, chosen, from, events);
-        }
-    }
-
-    private long[] gather(int[] column, int[] chosen, int from, int count) {
-        long[] into = gathered;
-        for (int i = 0; i < count; i++) {
-            into[i] = column[chosen[from + i]];
-        }
-        return into;
-    }
-
-    private void addTimes(long[] timesNanos, int[] chosen, int from, int count) {
-        long[] into = gathered;
-        for (int i = 0; i < count; i++) {
-            into[i] = noteUnit(timesNanos[chosen[from + i]]);
-        }
-        times.addAll(into, count);
-    }
-
-    private void addDigits(ScannedRun run, int[] chosen, int from, int count) {
-        long[] into = gathered;
-        for (int i = 0; i < count; i++) {
-            int event = chosen[from + i];
-            into[i] = run.scales[event] == WIDE ? placeWide(run.reread(event).value()) : run.digits[event];
-        }
-        digits.addAll(into, count);
-    }
-
-    private void addIds(ScannedRun run, int[] chosen, int from, int count) {
-        for (int i = from; i < from + count; i++) {
-            ids.putRaw(run.array, run.ids.idOffsets[chosen[i]], run.ids.idLengths[chosen[i]]);
-        }
+    void add(ScannedRun run, int event) {
+        addNames(run.series[event], run.sources[event]);
+        addTime(run.timesNanos()[event]);
+        scales.add(run.scales[event]);
+        digits.add(run.scales[event] == WIDE ? placeWide(run.reread(event).value()) : run.digits[event]);
+        ids.add(run.array, run.ids.idOffsets[event], run.storedIdLengths[event]);
+        rests.add(run, event);
     }
 
     void addNames(int seriesNumber, int sourceNumber) {
@@ -127,18 +87,13 @@ final class ColumnWriter {
         return place;
     }
 
-    void addId(byte[] array, int offset, int length, boolean packed) {
-        idLengths.add(packed ? PACKED_ID : length);
-        ids.putRaw(array, offset, length);
-    }
-
     /** About how large the block is so far. */
     int bytes() {
-        return NUMBER_BYTES * series.size() + ids.size() + wideAmounts.size() + rests.bytes();
+        return NUMBER_BYTES * series.size() + ids.bytes() + wideAmounts.size() + rests.bytes();
     }
 
     int wideningBytes() {
-        return (WIDEST_NUMBER_BYTES - NUMBER_BYTES) * series.size() + rests.wideningBytes();
+        return (WIDEST_NUMBER_BYTES - NUMBER_BYTES) * series.size();
     }
 
     /** Ends the block. The result is valid until the next is taken. */
@@ -154,15 +109,10 @@ final class ColumnWriter {
         timeUnitNanos = 1_000_000;
         scales.writeTo(out);
         digits.writeTo(out);
-        move(wideAmounts);
-        idLengths.writeTo(out);
-        move(ids);
+        out.putBytes(wideAmounts.bytes());
+        wideAmounts.truncate(0);
+        ids.writeTo(out);
         rests.writeTo(out);
         return out.putFixed(0).bytes();
-    }
-
-    private void move(Encoder column) {
-        out.putBytes(column.bytes());
-        column.truncate(0);
     }
 }

@@ -5,6 +5,7 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Events as the log stores them: in columns, so that each reader touches only what it needs. Names, the keys of
@@ -13,44 +14,56 @@ import dev.switchyard.protocol.MalformedException;
  * @param fresh whether numbering starts again here; otherwise it goes on from the block before
  * @param series the tenants and meters that get the next numbers, as {@link EventFormat} spells them
  * @param sources likewise
- * @param shapes likewise; see {@link Shape}
- * @param words likewise, JSON values
+ * @param pieces likewise; see {@link Piece}
  * @param events empty if it has none
+ * @param shapes null unless its rests are in the {@link ShapeFormat}
  */
-public record EventBlock(boolean fresh, Bytes series, Bytes sources, Bytes shapes, Bytes words, Bytes events) {
+public record EventBlock(
+        boolean fresh, Bytes series, Bytes sources, Bytes pieces, Bytes events, ShapeFormat.@Nullable Defined shapes) {
     public static final EventBlock EMPTY =
-            new EventBlock(true, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY);
+            new EventBlock(true, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, null);
 
     static final int NUMBER_MASK = (1 << 20) - 1;
 
     private static final int FRESH = 1;
-    /** Without it, the block is in the {@link RowFormat}. */
-    private static final int IN_COLUMNS = 2;
+    // The formats, which share a byte with that flag.
+    private static final int IN_ROWS = 0;
+    private static final int IN_SHAPES = 2;
+    private static final int IN_PIECES = 4;
 
     public int bytes() {
-        return series.length() + sources.length() + shapes.length() + words.length() + events.length();
+        int defined = shapes == null
+                ? pieces.length()
+                : shapes.shapes().length() + shapes.words().length();
+        return series.length() + sources.length() + defined + events.length();
     }
 
     public void write(Encoder out) {
-        out.putByte(IN_COLUMNS | (fresh ? FRESH : 0)).putBytes(series).putBytes(sources);
-        out.putBytes(shapes).putBytes(words).putBytes(events);
+        out.putByte((shapes == null ? IN_PIECES : IN_SHAPES) | (fresh ? FRESH : 0));
+        out.putBytes(series).putBytes(sources);
+        if (shapes == null) {
+            out.putBytes(pieces);
+        } else {
+            out.putBytes(shapes.shapes()).putBytes(shapes.words());
+        }
+        out.putBytes(events);
     }
 
     public static EventBlock read(Decoder in) {
         int flags = in.getByte();
-        if (flags > (IN_COLUMNS | FRESH)) {
-            throw new MalformedException("a block of events has a format that this release does not know");
-        }
         boolean fresh = (flags & FRESH) != 0;
-        return (flags & IN_COLUMNS) == 0
-                ? RowFormat.read(fresh, in)
-                : new EventBlock(fresh, in.getBytes(), in.getBytes(), in.getBytes(), in.getBytes(), in.getBytes());
+        return switch (flags & ~FRESH) {
+            case IN_PIECES -> new EventBlock(fresh, in.getBytes(), in.getBytes(), in.getBytes(), in.getBytes(), null);
+            case IN_SHAPES -> ShapeFormat.read(fresh, in);
+            case IN_ROWS -> RowFormat.read(fresh, in);
+            default -> throw new MalformedException("a block of events has a format that this release does not know");
+        };
     }
 
     /** Without sources, ids and {@code data}, which are four fifths of a usual block. */
     public EventBlock numbersOnly() {
         Bytes columns = events.isEmpty() ? events : BlockReader.numbersOnly(events);
-        return new EventBlock(fresh, series, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, columns);
+        return new EventBlock(fresh, series, Bytes.EMPTY, Bytes.EMPTY, columns, null);
     }
 
     /** One that does not keep a whole log entry in memory. */

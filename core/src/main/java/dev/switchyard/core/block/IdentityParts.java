@@ -33,7 +33,7 @@ final class IdentityParts {
     }
 
     /**
-     * @param storedLength {@link ColumnWriter#PACKED_ID} for a UUID
+     * @param storedLength {@link IdColumn#PACKED} for a UUID
      * @return the id's length in bytes
      */
     int add(long namesHigh, long namesLow, int idOffset, int storedLength) {

@@ -103,6 +103,11 @@ final class JsonValues {
         };
     }
 
+    /** By class, since a test for an interface that fails takes a search. */
+    static boolean isScalar(@Nullable Object value) {
+        return value instanceof String || value instanceof BigDecimal || value instanceof Boolean;
+    }
+
     private static boolean isPlainString(String json) {
         return json.startsWith("\"") && json.indexOf('"', 1) == json.length() - 1 && json.indexOf('\\') < 0;
     }

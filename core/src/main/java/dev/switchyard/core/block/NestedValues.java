@@ -1,19 +1,20 @@
 package dev.switchyard.core.block;
 
-import java.util.IdentityHashMap;
+import java.util.HashMap;
+import java.util.Map;
 
 /** The maps and lists that a job has been given for the event at hand. It may change them, and must then get the same ones again. */
 final class NestedValues {
-    private final IdentityHashMap<Keys, Object> given = new IdentityHashMap<>(4);
+    private final Map<Long, Object> given = new HashMap<>(4);
     private int event = -1;
 
-    /** The value that this member was given first. */
-    Object first(int ofEvent, Keys member, Object fresh) {
+    /** The value that a member, known by its piece's place and its key there, was given first. */
+    Object first(int ofEvent, int piece, int key, Object fresh) {
         if (ofEvent != event) {
             given.clear();
             event = ofEvent;
         }
-        Object earlier = given.putIfAbsent(member, fresh);
+        Object earlier = given.putIfAbsent((long) piece << 32 | key, fresh);
         return earlier == null ? fresh : earlier;
     }
 }

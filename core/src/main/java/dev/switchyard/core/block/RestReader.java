@@ -4,87 +4,105 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import java.math.BigDecimal;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads any event's {@code rest} from what a {@link RestWriter} wrote. */
 final class RestReader {
-    private static final FieldReader[] NO_FIELDS = {};
 
-    private final RestNames names;
-    private final PackedNumbers shapes;
-    private final NestedValues nested = new NestedValues();
-    /** By the shape's number. */
-    private FieldReader[][] fields = {NO_FIELDS};
-    /** Each event's place among those of its shape; null if they all have one shape. */
-    private final int @Nullable [] rows;
+    final NestedValues nested = new NestedValues();
+
+    private final Pieces pieces;
+    private final byte[] array;
+
+    /** Where each event's pieces start, and then where the last end. */
+    private final int[] starts;
+
+    private final int[] usual = new int[UsualPieces.PLACES];
+    private final PackedNumbers leftOut;
+
+    // The values of one event, by their places: each one's piece, and where what follows its number starts.
+    private int openEvent = -1;
+    private int places;
+    private Piece[] placePieces = new Piece[UsualPieces.PLACES];
+    private int[] placeStarts = new int[UsualPieces.PLACES];
 
     /** The last event that was kept whole, since a job may ask for its data many times. */
     private int parsedEvent = -1;
 
     private Map<?, ?> parsed = Map.of();
 
-    RestReader(Decoder in, int count, RestNames names) {
-        this.names = names;
-        shapes = new PackedNumbers(in, count);
-        for (int left = in.getInt(); left > 0; left--) {
-            readFields(in, in.getInt(), in.getInt());
-        }
-        rows = shapes.isConstant() ? null : findRows(count);
-    }
-
-    private void readFields(Decoder in, int shape, int events) {
-        List<FieldReader> holes = new ArrayList<>();
-        for (byte next : names.shape(shape).copy()) {
-            if (next == Shape.HOLE) {
-                holes.add(new FieldReader(in, events, names));
-            }
-        }
-        fields = shape < fields.length ? fields : Arrays.copyOf(fields, 2 * shape);
-        fields[shape] = holes.toArray(NO_FIELDS);
-    }
-
-    private int[] findRows(int count) {
-        int[] found = new int[count];
-        int[] seen = new int[fields.length];
+    RestReader(Decoder in, int count, Pieces pieces) {
+        this.pieces = pieces;
+        PackedNumbers lengths = new PackedNumbers(in, count);
+        Arrays.setAll(usual, place -> in.getInt());
+        leftOut = new PackedNumbers(in, count);
+        array = in.array();
+        starts = new int[count + 1];
+        starts[0] = in.getBytes().offset();
         for (int event = 0; event < count; event++) {
-            found[event] = seen[shapes.getInt(event)]++;
+            starts[event + 1] = starts[event] + lengths.getInt(event);
         }
-        return found;
+    }
+
+    /** Returns how many values the event has. The next two methods then read those. */
+    int open(int event) {
+        if (event != openEvent) {
+            findPlaces(event);
+        }
+        return places;
+    }
+
+    Piece pieceAt(int place) {
+        return placePieces[place];
+    }
+
+    @Nullable
+    Object valueAt(int place) {
+        return placePieces[place].value(array, placeStarts[place]);
+    }
+
+    private void findPlaces(int event) {
+        int place = 0;
+        int at = starts[event];
+        for (int usualBits = leftOut.getInt(event); at < starts[event + 1]; usualBits >>>= 1) {
+            int number = (usualBits & 1) != 0 ? usual[place] : array[at++];
+            Piece piece = pieces.get(number >= 0 ? number : (number & 0x7F) | array[at++] << 7);
+            if (place == placeStarts.length) {
+                placePieces = Arrays.copyOf(placePieces, 2 * place);
+                placeStarts = Arrays.copyOf(placeStarts, 2 * place);
+            }
+            placePieces[place] = piece;
+            placeStarts[place++] = at;
+            at = piece.end(array, at);
+        }
+        places = place;
+        openEvent = event;
     }
 
     Bytes text(int event) {
-        int shape = shapes.getInt(event);
-        if (shape == Shape.NONE) {
-            return Bytes.EMPTY;
-        }
         Encoder out = new Encoder();
-        int field = 0;
-        for (byte next : names.shape(shape).copy()) {
-            if (next == Shape.HOLE) {
-                fields[shape][field++].appendJson(row(event), out);
-            } else {
-                out.putByte(next);
-            }
+        int unclosed = 0;
+        for (int place = 0; place < open(event); place++) {
+            Piece piece = placePieces[place];
+            unclosed += piece.keys.length - piece.closes - (place == 0 ? 0 : 1);
+            piece.appendText(array, placeStarts[place], out);
         }
-        return out.bytes();
+        return out.putUtf8("}".repeat(unclosed)).bytes();
     }
 
     /** Every attribute beside the required ones. */
     Map<?, ?> attributes(int event) {
-        int shape = shapes.getInt(event);
-        if (shape >= Shape.FIRST_DEFINED) {
-            return new FieldMap(names.keys(shape), fields[shape], row(event), null, event, nested);
+        if (isInPieces(event)) {
+            return new FieldMap(this, event, 0, 0, null);
         }
-        if (shape == Shape.NONE) {
+        if (starts[event] == starts[event + 1]) {
             return Map.of();
         }
         if (event != parsedEvent) {
-            if (!(fields[shape][0].value(row(event)) instanceof Map<?, ?> members)) {
+            if (!(JsonValues.parse(text(event)) instanceof Map<?, ?> members)) {
                 throw new IllegalStateException("the event's data is not a JSON object");
             }
             parsed = members;
@@ -95,11 +113,11 @@ final class RestReader {
 
     /** The members of {@code data}, with the block's amount as {@code value}. */
     Map<String, @Nullable Object> data(int event, BlockReader amounts) {
-        int shape = shapes.getInt(event);
-        Keys keys = shape >= Shape.FIRST_DEFINED ? names.keys(shape).data : null;
-        if (keys != null && keys.isObject()) {
-            return new FieldMap(keys, fields[shape], row(event), amounts, event, nested);
-        }
+        FieldMap fields = isInPieces(event) ? new FieldMap(this, event, 0, 0, amounts) : null;
+        return fields != null && fields.narrowTo("data") ? fields : copyOfData(event, amounts);
+    }
+
+    private Map<String, @Nullable Object> copyOfData(int event, BlockReader amounts) {
         Map<String, @Nullable Object> data = new LinkedHashMap<>();
         if (attributes(event).get("data") instanceof Map<?, ?> members) {
             members.forEach((name, value) -> data.put((String) name, value));
@@ -111,7 +129,7 @@ final class RestReader {
         return data;
     }
 
-    private int row(int event) {
-        return rows == null ? event : rows[event];
+    private boolean isInPieces(int event) {
+        return open(event) > 0 && placePieces[0].keys.length > 0;
     }
 }

@@ -35,7 +35,7 @@ final class RowFormat {
         for (Decoder records = new Decoder(in.getBytes()); records.hasMore(); ) {
             convert(records, baseNanos, value, columns);
         }
-        return new EventBlock(fresh, series, sources, Bytes.EMPTY, Bytes.EMPTY, columns.take());
+        return new EventBlock(fresh, series, sources, Bytes.EMPTY, columns.take(), null);
     }
 
     private static void convert(Decoder in, long baseNanos, Amount value, ColumnWriter out) {
@@ -44,7 +44,7 @@ final class RowFormat {
         out.addTime((head & FAR_TIME) != 0 ? in.getFixed() : baseNanos + (in.getMedium() << 8 >> 8) * NANOS_PER_MS);
         boolean packed = (head & TEXT_ID) == 0;
         int idLength = packed ? EventFormat.UUID_BYTES : in.getInt();
-        out.addId(in.array(), in.skip(idLength), idLength, packed);
+        out.ids.add(in.array(), in.skip(idLength), packed ? IdColumn.PACKED : idLength);
         if ((head & ANY_VALUE) != 0) {
             value.read(in);
         } else {

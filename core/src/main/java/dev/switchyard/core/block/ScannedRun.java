@@ -21,7 +21,8 @@ public final class ScannedRun {
     int[] scales = {};
     long[] digits = {};
     int[] restOffsets = {};
-    /** Where each event starts, and then where the last ends. A rest is the end of its event. */
+    int[] restLengths = {};
+    /** Where each event starts, and then where the last ends. Cuts are the end of its event. */
     int[] starts = {0};
 
     // {@link BlockWriter#number} sets these, unless the bucket is invalid already.
@@ -64,6 +65,7 @@ public final class ScannedRun {
         scales[i] = event.scale();
         digits[i] = event.digits();
         restOffsets[i] = event.restOffset();
+        restLengths[i] = event.restLength();
         buckets[i] = event.hasValidValueAndRest() ? 0 : INVALID;
     }
 
@@ -93,6 +95,7 @@ public final class ScannedRun {
         scales = Arrays.copyOf(scales, size);
         digits = Arrays.copyOf(digits, size);
         restOffsets = Arrays.copyOf(restOffsets, size);
+        restLengths = Arrays.copyOf(restLengths, size);
         buckets = Arrays.copyOf(buckets, size);
         series = new int[size];
         sources = new int[size];

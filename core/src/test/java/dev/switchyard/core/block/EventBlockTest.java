@@ -155,6 +155,35 @@ class EventBlockTest {
         }
     }
 
+    @Test
+    void valuesThatNearlyFitAPatternOrAPrefixAndMoreKeysThanThereIsRoomForComeBack() {
+        Random random = new Random(6);
+        Dictionary names = Dictionary.empty();
+        for (int blocks = 0; blocks < 40; blocks++) {
+            List<Sample> written = new ArrayList<>();
+            for (int event = 0; event < 1000; event++) {
+                UUID uuid = new UUID(random.nextLong(), random.nextLong());
+                StringBuilder text = new StringBuilder(
+                        List.of(uuid.toString(), "00-%016x-01".formatted(random.nextLong()), "https://é/" + uuid)
+                                .get(random.nextInt(3)));
+                int at = random.nextInt(text.length());
+                text.replace(
+                        at, at + random.nextInt(8) / 7, "gF-".substring(event % 3, event % 3 + random.nextInt(8) / 7));
+                String id = "evt_2027-01-".substring(0, random.nextInt(9) > 0 ? blocks % 13 : random.nextInt(13))
+                        + event % 9;
+                String rest = "{\"k%d\":\"%s\"}".formatted(random.nextInt(1 + 4 * blocks * blocks), text);
+                written.add(new Sample("t", "m", "s", event % 5 == 0 ? uuid.toString() : id, 0, BigDecimal.TEN, rest));
+            }
+            Fingerprints atWriter = new Fingerprints();
+            EventBlock block = block(writer, written, false, atWriter);
+            names = names.with(block);
+            assertHolds(new BlockReader(block, names), written);
+            Fingerprints atReader = new Fingerprints();
+            new BlockReader(block, names).fingerprintAll(KEY, atReader);
+            assertThat(listed(atReader)).isEqualTo(listed(atWriter));
+        }
+    }
+
     /** A tenth are cut short, some to nothing. */
     private static String anyRest(Random random, int variety) {
         String rest = object(random, variety, 0);

@@ -13,9 +13,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class NestedValuesTest {
-    /** With many fields an event is stored whole, and not in columns. */
+    /** With many fields an event is stored whole, and not in pieces. */
     @ParameterizedTest
-    @ValueSource(ints = {0, 70})
+    @ValueSource(ints = {0, 70, 300})
     void aChangeInsideDataLastsForItsEventAndNoOther(int otherFields) {
         String others = IntStream.range(0, otherFields)
                 .mapToObj(i -> ",\"f" + i + "\":1")

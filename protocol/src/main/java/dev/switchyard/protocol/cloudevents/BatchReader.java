@@ -17,9 +17,10 @@ final class BatchReader {
     private final Bytes body;
     private final int maxEvents;
     private final Encoder run;
-    private final EventParser events = new EventParser(Stencils.ofEvents());
+    private final EventScanner scanner = EventScanner.ofThread();
     private final SortedMap<Integer, String> problems = new TreeMap<>();
     private final List<InvalidEvent> invalid = new ArrayList<>();
+    private @Nullable EventParser parser;
     private int count;
 
     BatchReader(Bytes body, int maxEvents, Encoder run) {
@@ -29,13 +30,13 @@ final class BatchReader {
         run.truncate(0);
     }
 
-    /** Without it the last event fits no stencil, which matters only where there are few. */
+    /** Without it the last event is left to the parser, which matters only where there are few. */
     private static Bytes withSlack(Bytes body) {
-        if (body.array().length - body.end() >= Stencils.SLACK || body.length() > MAX_COPIED_BYTES) {
+        if (body.array().length - body.end() >= ValueScanner.SLACK || body.length() > MAX_COPIED_BYTES) {
             return body;
         }
         return new Bytes(
-                Arrays.copyOfRange(body.array(), body.offset(), body.end() + Stencils.SLACK), 0, body.length());
+                Arrays.copyOfRange(body.array(), body.offset(), body.end() + ValueScanner.SLACK), 0, body.length());
     }
 
     DecodedEvents readJson() {
@@ -112,8 +113,17 @@ final class BatchReader {
     private void readNext(JsonScanner json) {
         json.peek();
         int from = json.position();
-        String problem = events.read(json, run);
+        String problem = readEvent(json);
         record(problem == null ? null : new InvalidEvent(problem, json.since(from)));
+    }
+
+    /** Appends the next value to the run, or returns why it is not a valid event. */
+    private @Nullable String readEvent(JsonScanner json) {
+        if (json.peek() == '{' && json.scanEvent(scanner, run)) {
+            return null;
+        }
+        parser = parser == null ? new EventParser() : parser;
+        return parser.read(json, run);
     }
 
     private void readEachLine() {
@@ -135,7 +145,7 @@ final class BatchReader {
         int runSize = run.size();
         String problem;
         try {
-            problem = events.read(json, run);
+            problem = readEvent(json);
             if (problem == null && json.peek() >= 0) {
                 problem = "more follows the event's JSON";
             }
@@ -160,6 +170,7 @@ final class BatchReader {
     }
 
     private DecodedEvents result() {
+        scanner.release();
         return new DecodedEvents(run.bytes(), count, problems, invalid);
     }
 }

@@ -134,7 +134,7 @@ public final class CloudEvents {
 
     /** A run is seldom longer than its JSON, and growing it costs a copy. */
     private static Encoder runFor(Bytes body) {
-        return new Encoder(body.length());
+        return new Encoder(body.length() + 2 * ScannedEvent.MOST_GROWTH_BYTES);
     }
 
     /** One event that is refused. */

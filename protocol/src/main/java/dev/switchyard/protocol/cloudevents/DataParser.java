@@ -29,12 +29,12 @@ final class DataParser {
         this.draft = draft;
     }
 
-    static boolean isValue(Text key) {
+    private static boolean isValue(Text key) {
         return key.sameIgnoringCase(VALUE);
     }
 
     /** Whether a member of {@code data} is copied for the job. */
-    static boolean isKept(Text key) {
+    private static boolean isKept(Text key) {
         return !key.sameAs(VALUE);
     }
 

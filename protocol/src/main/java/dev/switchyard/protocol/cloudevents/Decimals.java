@@ -1,5 +1,7 @@
 package dev.switchyard.protocol.cloudevents;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Words;
 import java.math.BigDecimal;
@@ -23,6 +25,11 @@ public final class Decimals {
         return problem == null ? null : "data.value " + text.quoted() + " " + problem;
     }
 
+    /** As {@link #read}, but it only says whether the amount is set. */
+    static boolean tryRead(byte[] text, int offset, int length, Amount into) {
+        return readPlain(text, offset, length, into) || readAny(new String(text, offset, length, UTF_8), into) == null;
+    }
+
     /** Null if the text could not be an event's value. */
     public static @Nullable BigDecimal amountOf(String text) {
         Amount amount = new Amount();
@@ -30,10 +37,9 @@ public final class Decimals {
     }
 
     /** Whether a number has no exponent, and no sign, point or zero that it could do without. */
-    static boolean isShortest(Text number) {
-        byte[] text = number.array;
-        int first = text[number.offset] == '-' ? number.offset + 1 : number.offset;
-        int last = number.end() - 1;
+    static boolean isShortest(byte[] text, int offset, int length) {
+        int first = text[offset] == '-' ? offset + 1 : offset;
+        int last = offset + length - 1;
         boolean fraction = false;
         for (int at = first; at <= last; at++) {
             if (text[at] == '.' && at > first && at < last) {
@@ -43,7 +49,7 @@ public final class Decimals {
             }
         }
         boolean leadingZero =
-                first <= last && text[first] == '0' && (first < last ? text[first + 1] != '.' : first > number.offset);
+                first <= last && text[first] == '0' && (first < last ? text[first + 1] != '.' : first > offset);
         return !leadingZero && !(fraction && text[last] == '0');
     }
 

@@ -2,6 +2,8 @@ package dev.switchyard.protocol.cloudevents;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Words;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
@@ -47,21 +49,50 @@ final class Escapes {
         }
     }
 
-    /**
-     * Where the closing quote of a valid string is, from any place between its characters; or -1. It allocates nothing.
-     *
-     * @param escapes whether the string may have any
-     */
-    static int closingQuote(byte[] array, int from, int end, boolean escapes) {
+    /** Where the closing quote of a valid string is, from any place between its characters; or -1. It allocates nothing. */
+    static int closingQuote(byte[] array, int from, int end) {
         int at = JsonScanner.nextSpecial(array, from, end);
         while (at < end && array[at] != '"') {
-            int length = array[at] == '\\' && escapes ? escapeLength(array, at, end) : characterLength(array, at, end);
+            int length = array[at] == '\\' ? escapeLength(array, at, end) : characterLength(array, at, end);
             if (length == 0) {
                 return -1;
             }
             at = JsonScanner.nextSpecial(array, at + length, end);
         }
         return at < end ? at : -1;
+    }
+
+    /** Appends what the inside of a string means, which {@link #closingQuote} has found valid. */
+    static void appendResolved(byte[] array, int from, int end, Encoder out) {
+        int at = from;
+        while (at < end) {
+            long word = Words.at(array, at);
+            int plain = Math.min(end - at, Words.first(Words.mark(word, '\\')));
+            if (plain > 0) {
+                out.putFixed(word).truncate(out.size() - Long.BYTES + plain);
+                at += plain;
+                continue;
+            }
+            int length = escapeLength(array, at, end);
+            int unit = length < UNIT_BYTES ? MEANINGS.charAt(LETTERS.indexOf(array[at + 1])) : unitAt(array, at, end);
+            appendCharacter(
+                    length > UNIT_BYTES
+                            ? Character.toCodePoint((char) unit, (char) unitAt(array, at + UNIT_BYTES, end))
+                            : unit,
+                    out);
+            at += length;
+        }
+    }
+
+    private static void appendCharacter(int point, Encoder out) {
+        int length = 1;
+        while (length < 4 && point >= LEAST_BY_LENGTH[length + 1]) {
+            length++;
+        }
+        out.putByte(length == 1 ? point : 0xF00 >> length | point >> 6 * (length - 1));
+        for (int left = length - 2; left >= 0; left--) {
+            out.putByte(0x80 | (point >> 6 * left & 0x3F));
+        }
     }
 
     private static int escapeLength(byte[] array, int at, int end) {

@@ -6,7 +6,6 @@ import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
-import dev.switchyard.protocol.EventWriter;
 import java.time.DateTimeException;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +15,7 @@ final class EventDraft {
     /** Wrapped data past this cannot fit however it is spelled, so it is refused before it is copied again and again. */
     static final int MAX_WRAPPED_BYTES = 8 * EventFormat.MAX_REST_BYTES;
 
+    private static final ThreadLocal<RestScanner> SCANNERS = ThreadLocal.withInitial(RestScanner::new);
     private static final Bytes DATA_KEY = Bytes.of("\"data\":{".getBytes(UTF_8));
     private static final Bytes VALUE_KEY = Bytes.utf8("\"value\":\"");
 
@@ -23,11 +23,10 @@ final class EventDraft {
     final Text meter = new Text();
     final Text source = new Text();
     final Text id = new Text();
-    final Text scratch = new Text();
+
     /** {@code data.value}, if it was sent as a string; otherwise empty. */
     final Text spelling = new Text();
 
-    final EventWriter head = new EventWriter();
     final Amount value = new Amount();
     /** The members of {@code rest} and of its {@code data}, each followed by a comma. */
     final Encoder attributes = new Encoder();
@@ -51,10 +50,6 @@ final class EventDraft {
         }
     }
 
-    long timeNanos() {
-        return timeNanos;
-    }
-
     void clear() {
         value.setAbsent();
         spelling.set(Text.EMPTY);
@@ -72,29 +67,24 @@ final class EventDraft {
         if (data.size() > EventFormat.MAX_REST_BYTES) {
             return TOO_LARGE;
         }
+        keepSpelling();
         closeRest();
-        keepSpelling(attributes, 0, data.size() > 0);
         if (attributes.size() > EventFormat.MAX_REST_BYTES) {
             return TOO_LARGE;
         }
-        EventFormat.write(
-                run, timeNanos, tenant.bytes(), meter.bytes(), source.bytes(), id.bytes(), value, attributes.bytes());
+        RestScanner scanner = SCANNERS.get();
+        Bytes cuts = scanner.cut(attributes.array(), 0, attributes.size());
+        EventFormat.writeUpToRest(run, timeNanos, tenant.bytes(), meter.bytes(), source.bytes(), id.bytes(), value)
+                .end(run.putRaw(attributes.bytes()), cuts.array(), cuts.length());
+        scanner.release();
         return null;
     }
 
-    /**
-     * Adds {@code data.value} to a finished {@code rest} if the amount does not tell how it was spelled. As a dimension or a
-     * distinct value, "007" is not "7".
-     */
-    void keepSpelling(Encoder rest, int restStart, boolean hasData) {
-        if (spelling.length == 0 || Decimals.isShortest(spelling)) {
-            return;
+    /** Keeps {@code data.value} if the amount does not tell how it was spelled. As a dimension or a distinct value, "007" is not "7". */
+    private void keepSpelling() {
+        if (spelling.length > 0 && !Decimals.isShortest(spelling.array, spelling.offset, spelling.length)) {
+            data.putRaw(VALUE_KEY).putRaw(spelling.bytes()).putByte('"').putByte(',');
         }
-        boolean empty = rest.size() == restStart;
-        rest.truncate(rest.size() - (hasData ? 2 : empty ? 0 : 1));
-        rest.putByte(empty ? '{' : ',').putRaw(hasData ? Bytes.EMPTY : DATA_KEY);
-        rest.putRaw(VALUE_KEY).putRaw(spelling.array, spelling.offset, spelling.length);
-        rest.putByte('"').putByte('}').putByte('}');
     }
 
     private void closeRest() {

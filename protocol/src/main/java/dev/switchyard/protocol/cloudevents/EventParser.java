@@ -1,7 +1,6 @@
 package dev.switchyard.protocol.cloudevents;
 
 import dev.switchyard.protocol.Amount;
-import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
@@ -21,7 +20,7 @@ final class EventParser {
     private static final int DEPTH = 2;
 
     private final EventDraft draft = new EventDraft();
-    private final Stencils stencils;
+
     private final DataParser data = new DataParser(draft);
     /** A {@code data} that is a string, or {@code data_base64}. It is read last, when its content type is known. */
     private final Text wrapped = new Text();
@@ -36,11 +35,6 @@ final class EventParser {
     /** Whether a {@code time} is only the text of one that was clamped. */
     private boolean keptTime;
 
-    /** @param stencils of whole events for {@link #read}, and of rests for {@link #checkRest} */
-    EventParser(Stencils stencils) {
-        this.stencils = stencils;
-    }
-
     /** Reads the next value, and appends it to the run or returns why it is not a valid event. */
     @Nullable
     String read(JsonScanner json, Encoder run) {
@@ -49,17 +43,6 @@ final class EventParser {
             json.takeFlaw();
             return "an event must be a JSON object";
         }
-        int from = json.position();
-        Stencil stencil = json.fit(stencils);
-        if (stencil != null && stencil.write(json.array(), stencils.starts, draft, run)) {
-            return null;
-        }
-        json.moveTo(from);
-        return parse(json, run);
-    }
-
-    private @Nullable String parse(JsonScanner json, Encoder run) {
-        int from = json.position();
         readMembers(json);
         if ((present & REQUIRED_BITS) != REQUIRED_BITS) {
             REQUIRED.stream()
@@ -68,9 +51,6 @@ final class EventParser {
         }
         finishData(json, false);
         String flaw = json.takeFlaw();
-        if (flaw == null && !hasWrapped) {
-            stencils.learn(json.since(from), declared.isKept());
-        }
         return flaw != null ? flaw : draft.finish(run);
     }
 
@@ -80,7 +60,6 @@ final class EventParser {
         if (json.peek() != '{') {
             return "data and extensions must be a JSON object";
         }
-        int from = json.position();
         keptTime = EventFormat.isClamped(event.timeNanos());
         readMembers(json);
         if ((present & REQUIRED_BITS) != 0) {
@@ -93,13 +72,7 @@ final class EventParser {
             json.flag("data has an amount, such as a member named Value, that is not the event's value;"
                     + " give it as the event's value instead");
         }
-        Bytes rest = json.since(from);
-        String problem = json.peek() >= 0 ? "more follows the data's JSON" : json.takeFlaw();
-        // Only a form that is valid with any amount and time is learned.
-        if (problem == null && !keptTime && !hasWrapped && !data.holdsEvent() && draft.value.isAbsent()) {
-            stencils.learn(rest, false);
-        }
-        return problem;
+        return json.peek() >= 0 ? "more follows the data's JSON" : json.takeFlaw();
     }
 
     private void finishData(JsonScanner json, boolean hasAmount) {

@@ -57,21 +57,11 @@ final class JsonScanner {
         return new Bytes(array, position, at - position);
     }
 
-    /** Passes over the object that is next if a stencil fits it, and returns that stencil. */
-    @Nullable
-    Stencil fit(Stencils stencils) {
-        Stencil stencil = stencils.fit(array, at, end);
-        at = stencil == null ? at : stencils.end();
-        return stencil;
-    }
-
-    /** To a {@link #position} that it has had. */
-    void moveTo(int earlier) {
-        at = earlier;
-    }
-
-    byte[] array() {
-        return array;
+    /** Passes over the event that is next, if the scanner appends it to the run. */
+    boolean scanEvent(EventScanner scanner, Encoder run) {
+        int eventEnd = scanner.read(array, at, end, run);
+        at = Math.max(at, eventEnd);
+        return eventEnd >= 0;
     }
 
     /** Appends the source as it was spelled, from an earlier position up to here. */

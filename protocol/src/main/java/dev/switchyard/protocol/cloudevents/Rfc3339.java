@@ -48,7 +48,7 @@ public final class Rfc3339 {
         return Instant.ofEpochSecond(lastS, lastNano);
     }
 
-    private long read(byte[] text, int from, int end) {
+    long read(byte[] text, int from, int end) {
         require(end - from >= MINUTES_END);
         long head = Words.at(text, from);
         long tail = Words.at(text, from + Long.BYTES) & Words.mask(3);

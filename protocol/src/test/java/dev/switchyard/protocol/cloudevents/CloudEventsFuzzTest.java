@@ -24,12 +24,10 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -118,60 +116,6 @@ class CloudEventsFuzzTest {
     }
 
     @Test
-    void aStencilFitsOnlyEventsThatItReadsAsTheirTreesAre() {
-        int fitted = 0;
-        Stencils stencils = new Stencils();
-        for (int round = 0; round < ROUNDS / 10; round++) {
-            stencils = round % 10 == 0 ? new Stencils() : stencils;
-            String model = round % 2 == 0 ? event() : event().replaceAll("\\\\.|[^ -~]", "_");
-            assertThat(stencils.add(new StencilCutter(Bytes.utf8(model), false)))
-                    .isTrue();
-            for (int times = 0; times < 30; times++) {
-                byte[] event = damage(model, Math.min(times, 1 + times % 2));
-                Encoder run = new Encoder();
-                byte[] array = followedByTheRestOf(model, event);
-                Stencil stencil = stencils.fit(array, 0, event.length);
-                boolean written = stencil != null && stencil.write(array, stencils.starts, new EventDraft(), run);
-
-                assertThat(written || times > 0 || round % 2 == 0).as(model).isTrue();
-                if (written) {
-                    byte[] fit = Arrays.copyOf(event, stencils.end());
-                    Encoder parsed = new Encoder();
-                    new EventParser(new Stencils()).read(new JsonScanner(Bytes.of(fit)), parsed);
-                    assertThat(run.bytes().copy()).isEqualTo(parsed.bytes().copy());
-                    assertThat(readings(new DecodedEvents(run.bytes(), 1, new TreeMap<>(), List.of())))
-                            .as(() -> new String(event, UTF_8))
-                            .isEqualTo(reference(fit));
-                    fitted++;
-                }
-            }
-        }
-        assertThat(fitted).isGreaterThan(ROUNDS / 5);
-    }
-
-    @Test
-    void aStencilFitsNoEventThatIsCutShortThoughItsEndLiesBehindItInMemory() {
-        for (int round = 0; round < 200; round++) {
-            String model = event().strip();
-            Stencils stencils = new Stencils();
-            stencils.add(new StencilCutter(Bytes.utf8(model), false));
-            byte[] whole = model.getBytes(UTF_8);
-            byte[] array = followedByTheRestOf(model, whole);
-            for (int limit = 0; limit < whole.length; limit++) {
-                assertThat(stencils.fit(array, 0, limit)).as(model).isNull();
-                assertThat(stencils.fit(Arrays.copyOf(whole, limit), 0, limit)).isNull();
-            }
-        }
-    }
-
-    /** A reused buffer may hold just what a damaged event lacks. */
-    private static byte[] followedByTheRestOf(String model, byte[] event) {
-        byte[] array = Arrays.copyOf(model.repeat(2).getBytes(UTF_8), event.length + Stencils.SLACK);
-        System.arraycopy(event, 0, array, 0, event.length);
-        return array;
-    }
-
-    @Test
     void damagedDataThatArrivesAsBytesIsRefusedExactlyIfItsJsonWouldBe() {
         RestCheck check = new RestCheck();
         int refused = 0;
@@ -212,7 +156,7 @@ class CloudEventsFuzzTest {
             json.string();
             boolean valid = json.takeFlaw() == null && json.position() == string.length + 1;
 
-            assertThat(Escapes.closingQuote(string, 0, string.length, true)).isEqualTo(valid ? string.length - 1 : -1);
+            assertThat(Escapes.closingQuote(string, 0, string.length)).isEqualTo(valid ? string.length - 1 : -1);
         }
     }
 

@@ -1,0 +1,180 @@
+package dev.switchyard.protocol.cloudevents;
+
+import dev.switchyard.protocol.Amount;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Words;
+import java.time.DateTimeException;
+
+/** Where {@link EventScanner} found the parts of one event. It writes the bytes that {@link EventDraft} would. */
+final class ScannedEvent {
+    private static final long DATA_OPENING = ValueScanner.word("\"data\":{");
+    private static final long VALUE_KEY = ValueScanner.word("\"value\":");
+
+    /** For the head and a wide amount. Nothing else but the cuts is longer than its JSON. */
+    static final int MOST_GROWTH_BYTES = 64 + Words.COPY_SLACK;
+
+    static final class Span {
+        private int from;
+        private int length;
+
+        void set(int newFrom, int end) {
+            from = newFrom;
+            length = end - newFrom;
+        }
+
+        boolean isEmpty() {
+            return length == 0;
+        }
+    }
+
+    final Span tenant = new Span();
+    final Span meter = new Span();
+    final Span source = new Span();
+    final Span id = new Span();
+    final Span time = new Span();
+    final Span amount = new Span();
+    final KeptMembers attributes = new KeptMembers();
+    final KeptMembers data = new KeptMembers();
+
+    /** Whether a name may have escapes. */
+    boolean hasUnusualName;
+
+    /** Whether the amount is a string that no kept member has. */
+    boolean mayKeepSpelling;
+
+    private final Span[] names = {tenant, meter, source, id};
+    private final Rfc3339 times = new Rfc3339();
+    private final Amount value = new Amount();
+    private final Encoder scratch = new Encoder();
+
+    void clear() {
+        amount.length = 0;
+        attributes.clear();
+        data.clear();
+        hasUnusualName = false;
+        mayKeepSpelling = false;
+    }
+
+    /** Appends the event. If it is not plainly valid, it appends nothing and returns false. */
+    boolean write(byte[] json, int jsonBytes, Encoder run) {
+        if (jsonBytes > 2 * EventFormat.MAX_REST_BYTES) {
+            return false;
+        }
+        long timeNanos = readTime(json);
+        byte[] nameText = hasUnusualName ? resolveNames(json) : json;
+        if (EventFormat.isClamped(timeNanos) || !hasValidNames() || !readAmount(json)) {
+
+            return false;
+        }
+        int start = run.size();
+        int cutBytes = (attributes.cuts.count + data.cuts.count + 1) * EventFormat.CUT_BYTES;
+        byte[] out = run.extend(jsonBytes + cutBytes + MOST_GROWTH_BYTES);
+        int seriesFrom = start + EventFormat.HEAD_BYTES;
+        int seriesEnd = putName(nameText, meter, out, putName(nameText, tenant, out, seriesFrom));
+        int sourceEnd = putName(nameText, source, out, seriesEnd);
+        int idEnd = EventFormat.putId(out, sourceEnd, nameText, id.from, id.length);
+        int restFrom = value.isNarrow() ? idEnd : putWideAmount(out, idEnd);
+        int restEnd = putRest(json, out, restFrom);
+        int end = putCuts(out, restEnd);
+        int scale = EventFormat.scaleOf(value);
+        Encoder.putFixedAt(out, start, timeNanos);
+        Encoder.putFixedAt(out, start + Long.BYTES, scale < 0 ? 0 : value.unscaled());
+        Encoder.putFixedAt(
+                out,
+                start + 2 * Long.BYTES,
+                EventFormat.sizes(
+                        seriesEnd - seriesFrom, sourceEnd - seriesEnd, scale, restEnd - restFrom, end > restEnd));
+        boolean fits = restEnd - restFrom <= EventFormat.MAX_REST_BYTES;
+        run.truncate(fits ? end : start);
+        return fits;
+    }
+
+    /** A time that cannot be read comes out as a clamped one. */
+    private long readTime(byte[] json) {
+        try {
+            return times.read(json, time.from, time.from + time.length);
+        } catch (DateTimeException e) {
+            return Long.MAX_VALUE;
+        }
+    }
+
+    private boolean readAmount(byte[] json) {
+        if (amount.isEmpty()) {
+            value.setAbsent();
+            return true;
+        }
+        return Decimals.tryRead(json, amount.from, amount.length, value);
+    }
+
+    private boolean hasValidNames() {
+        return EventDraft.isName(tenant.length)
+                && EventDraft.isName(meter.length)
+                && EventDraft.isName(source.length)
+                && EventDraft.isName(id.length);
+    }
+
+    /** Points the names into the array that it returns. */
+    private byte[] resolveNames(byte[] json) {
+        scratch.truncate(0);
+        for (Span name : names) {
+            int from = scratch.size();
+            Escapes.appendResolved(json, name.from, name.from + name.length, scratch);
+            name.set(from, scratch.size());
+        }
+        return scratch.array();
+    }
+
+    private static int putName(byte[] text, Span name, byte[] out, int at) {
+        return EventFormat.putName(out, at, text, name.from, name.length);
+    }
+
+    private int putWideAmount(byte[] out, int at) {
+        scratch.truncate(0);
+        value.write(scratch);
+        System.arraycopy(scratch.array(), 0, out, at, scratch.size());
+        return at + scratch.size();
+    }
+
+    private int putRest(byte[] json, byte[] out, int from) {
+        int at = attributes.isEmpty() ? from : attributes.copy(json, out, from);
+        boolean keepsSpelling = mayKeepSpelling && !Decimals.isShortest(json, amount.from, amount.length);
+        if (!data.isEmpty() || keepsSpelling) {
+            int end = data.copy(json, out, at + Long.BYTES);
+            end = keepsSpelling ? putSpelling(json, out, end) : end;
+            out[at] = ',';
+            Encoder.putFixedAt(out, at + 1, DATA_OPENING); // Its brace replaces the first member's comma.
+            data.cuts.lengthenFirstLead(attributes.closers() + Long.BYTES);
+            out[end] = '}';
+            at = end + 1;
+        }
+        if (at == from) {
+            return from;
+        }
+        out[from] = '{';
+        out[at] = '}';
+        return at + 1;
+    }
+
+    private int putSpelling(byte[] json, byte[] out, int at) {
+        int quote = amount.from - 1;
+        int length = amount.length + 2;
+        data.begin(quote - Long.BYTES);
+        data.cuts.add(quote, quote + length);
+        out[at] = ',';
+        Encoder.putFixedAt(out, at + 1, VALUE_KEY);
+        Words.copy(json, quote, out, at + 1 + Long.BYTES, length);
+        return at + 1 + Long.BYTES + length;
+    }
+
+    /** Writes none if they do not fit the format. */
+    private int putCuts(byte[] out, int at) {
+        int count = attributes.cuts.count + data.cuts.count;
+        out[at] = (byte) count;
+        boolean fit = count > 0
+                && count <= EventFormat.MAX_CUTS
+                && (attributes.isEmpty() || attributes.cuts.writeTo(out, at + 1))
+                && data.cuts.writeTo(out, at + 1 + attributes.cuts.count * EventFormat.CUT_BYTES);
+        return fit ? at + 1 + count * EventFormat.CUT_BYTES : at;
+    }
+}
