@@ -19,9 +19,9 @@ final class ValueWriter {
     private static final int QUICK_LEAD_BYTES = 3 * Long.BYTES;
 
     /** Values as short as this are seldom unique. */
-private static final int SHORT_WORD_BYTES = "false".length();
+    private static final int SHORT_WORD_BYTES = "false".length();
 
-private static final int SIGHTING_BITS = 4096;
+    private static final int SIGHTING_BITS = 4096;
     private static final int MAX_PATTERNS = 8;
     private static final int MAX_GUESSES = 32;
     private static final int MAX_PREFIX_BYTES = 128;
