@@ -34,7 +34,7 @@ final class TextTable {
         long first = Decoder.fixedAt(text, firstAt) >>> surplusBits;
         long middle = Decoder.fixedAt(text, (firstAt + lastAt) >>> 1) >>> surplusBits;
         long last = Decoder.fixedAt(text, lastAt) >>> surplusBits;
-        int slot = hash(first, middle, last) * SLOT & (slots.length - SLOT);
+        int slot = (hash(first, middle, last) * SLOT) & (slots.length - SLOT);
         return matches(slot, first, middle, last, length) && length <= 3 * Long.BYTES
                 ? (int) (slots[slot] >>> 32)
                 : search(text, from, length, first, middle, last);
@@ -47,7 +47,7 @@ final class TextTable {
     }
 
     private int search(byte[] text, int from, int length, long first, long middle, long last) {
-        int slot = hash(first, middle, last) * SLOT & (slots.length - SLOT);
+        int slot = (hash(first, middle, last) * SLOT) & (slots.length - SLOT);
         for (int probe = 0; probe < MAX_PROBES && slots[slot] != 0; probe++) {
             if (matches(slot, first, middle, last, length)
                     && (length <= 3 * Long.BYTES
@@ -88,7 +88,7 @@ final class TextTable {
     }
 
     private void put(long entry, long first, long middle, long last) {
-        int slot = hash(first, middle, last) * SLOT & (slots.length - SLOT);
+        int slot = (hash(first, middle, last) * SLOT) & (slots.length - SLOT);
         while (slots[slot] != 0) {
             slot = (slot + SLOT) & (slots.length - SLOT);
         }

@@ -89,9 +89,9 @@ final class Escapes {
         while (length < 4 && point >= LEAST_BY_LENGTH[length + 1]) {
             length++;
         }
-        out.putByte(length == 1 ? point : 0xF00 >> length | point >> 6 * (length - 1));
+        out.putByte(length == 1 ? point : (0xF00 >> length) | (point >> (6 * (length - 1))));
         for (int left = length - 2; left >= 0; left--) {
-            out.putByte(0x80 | (point >> 6 * left & 0x3F));
+            out.putByte(0x80 | ((point >> (6 * left)) & 0x3F));
         }
     }
 
