@@ -232,7 +232,7 @@ MISTAKES = {
         ("Replacements", "rows.takeAll(later);", "later.discard();"),
     ],
     "the ledger takes a backfill that is offered again": [
-        ("AdjustmentBook", "if (!restating && !basis.follows(view().standing(basis.partition())))", "if (false)"),
+        ("RevisionBook", ".takes(basis)", "!= null"),
     ],
     "the log is trimmed past a backfill that the ledger lacks": [
         ("PartitionState", "|| holdsUnrecordedThrough(point.index())", ""),
@@ -244,7 +244,7 @@ MISTAKES = {
         ("Admission", "codes[i] == Verdict.TOO_LATE.code()", "Verdict.of(codes[i]) == Verdict.TOO_LATE"),
     ],
     "a backfill goes to today's owner": [
-        ("BackfillStep", "deployed.contains(owned.owner) ? owned.owner : baseOf(all, deployed)", "baseOf(all, deployed)"),
+        ("BackfillStep", "deployed.contains(owner) ? owner :", ""),
     ],
     "a guarded window's backfill is not compared": [
         ("BackfillStep", "if (compared.alone().forbidden() == 0)", "if (true)"),
@@ -260,20 +260,20 @@ MISTAKES = {
     ],
     # Corrections, invoices and restores. The ids are those of journal/bugs.
     "W2: usage reads the adjustments before their windows have sealed": [
-        ("UsageTotals", "|| check.predatesSealing()", ""),
+        ("UsageTotals", "|| !standing.sealed()", ""),
     ],
     "W3: a refused patch counts as other code": [
         ("RepairDriver", "new LaterChanges(state, terms).hasMovedOn()", "null"),
     ],
     "W4: a restated window's backfill goes to its version's present build": [
-        ("BackfillStep", "restater.version(), restater.build())",
-         "restater.version(), deployed.contains(restater.version()) ? null : restater.build())"),
+        ("BackfillStep", "kept.computeIfAbsent(", "head.number() > 0 ? null : kept.computeIfAbsent("),
     ],
     "W5: a restated window's backfill goes to the base once that version is retired": [
-        ("BackfillStep", "if (restater != null) {", "if (restater != null && deployed.contains(restater.version())) {"),
+        ("BackfillStep", "standing.heads()); if (left.any())",
+         "standing.heads().stream().filter(head -> deployed.contains(head.version())).toList()); if (left.any())"),
     ],
     "W7: a backup does not list the backfills that wait": [
-        ("BackupRecord", "waiting.stream().map(WaitingBackfills::lost)", "Stream.empty()"),
+        ("BackupRecord", "waiting.stream().map(each -> each.flaw(settings))", "Stream.empty()"),
     ],
     "W7: a backup takes a silent log to have no waiting backfills": [
         ("BackupRoutes", "WaitingBackfills.unknown(unheard, nowS)", "WaitingBackfills.unknown(BucketSet.NONE, nowS)"),
@@ -290,32 +290,41 @@ MISTAKES = {
          'window.has("settled") && Instant.parse(window.get("as_of").asText()).getEpochSecond() >= simulation.settings'
          '.sealsAtS(new Window(tile.sizeS(), Instant.parse(window.get("start").asText()).getEpochSecond()))'),
     ],
-    "W19: an abandoned restatement leaves no mark": [
-        ("LostCorrections", "add(LostCorrection.of(span))", "{}"),
+    "W19: an abandoned mend leaves no mark": [
+        ("Revisions", ".forEach(flaws::add)", ".forEach(flaw -> {})"),
     ],
     "R3: a mend drops a backup's peaks": [
         ("Recount", "parts.values().forEach(part -> writeAmountsAlone(part, peaks));", ""),
     ],
     "R4: abandoning drops a mend that has not been tried": [
-        ("StaleBackfills", "list().removeIf(hopeless::contains);", "forgetWithin(fromS, untilS);"),
+        ("Revisions", "withdraw(cells, stuck);", "withdraw(cells, any -> true);"),
     ],
     "sealed usage does not wait for confirmed backfills": [
         ("UsageRoute", "if (!recorded) {", "if (false) {"),
     ],
     "sealed usage does not wait for a mend": [
-        ("InvoiceCheck", "if (standing.stale()) {", "if (false) {"),
+        ("UsageTotals", "if (awaited != null) {", "if (false) {"),
     ],
-    "sealed usage takes half a restatement": [
-        ("InvoiceCheck", "restatedInPart = span", "{}"),
+    "one tenant's restatement changes its neighbours": [
+        ("Restatement", "Tenants.named(target.tenant())::holds", "row -> true"),
+    ],
+    "one tenant's head bills its neighbours' backfills": [
+        ("BackfillStep", "Tenants.named(head.tenant())", "Tenants.of(Tenants.named(head.tenant()).touchedBuckets())"),
+    ],
+    "a backfill is taken though its head has changed": [
+        ("BackfillStanding", "&& step.head() == Head.newestNumber(heads)", ""),
     ],
     "a recompute leaves its windows' backfills as they are": [
-        ("StaleBackfills", "boolean stale = reached &&", "boolean stale = false &&"),
+        ("RecomputeOrders", "if (reached &&", "if (false &&"),
     ],
     "a restatement is recorded though another has overtaken it": [
-        ("AdjustmentBook", "!isOvertaken(block, basis.from())", "true"),
+        ("Drafts", "if (count > 0) {", "if (false) {"),
     ],
     "a restatement leaves out the backfills that came while it ran": [
-        ("Restatement", "if (!cut().cursors().equals(before)) {", "if (false) {"),
+        ("RevisionBook", "drafts.overtake(cells);", ""),
+    ],
+    "a draft publishes what a later pass has replaced": [
+        ("Drafts", "if (draft.keeps(block, first)) {", "if (true) {"),
     ],
     "a restated peak is merged after its window's neighbours": [
         ("SpanAdjustments", "if (row.state().replaces()) {", "if (false) {"),

@@ -8,12 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the cluster's adjustments, in order. */
 public final class AdjustmentPages {
-    public static final String BACKLOG =
-            "backfilled events are not adjustments yet, and status shows if a job is stuck on one";
 
     private static final int PAGE = 10_000;
 
-    private static final Duration LEAST_PATIENCE = Duration.ofSeconds(10);
+    /** Most backfills are adjustments within this time. */
+    public static final Duration LEAST_PATIENCE = Duration.ofSeconds(10);
 
     private AdjustmentPages() {}
 

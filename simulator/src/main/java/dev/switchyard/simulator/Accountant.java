@@ -20,7 +20,6 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
-import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Takes invoices as users do, from {@code usage} and by the calls of {@code export}, and shows the referee those that it gets. */
@@ -80,7 +79,11 @@ final class Accountant {
     }
 
     private static ApiCall usage(Wanted wanted) {
-        ApiCall call = ApiCall.to("/v1/usage")
+        return about("/v1/usage", wanted);
+    }
+
+    private static ApiCall about(String path, Wanted wanted) {
+        ApiCall call = ApiCall.to(path)
                 .with("tenant", wanted.tenant)
                 .between(wanted.span.startS(), wanted.span.endS())
                 .with("incomplete", wanted.allowIncomplete);
@@ -97,17 +100,14 @@ final class Accountant {
                     wanted.span.endS(),
                     wanted.sizeS == null ? simulation.settings.windowsS() : List.of(wanted.sizeS));
             tiles.forEach(tile -> requireSettled(tile, wanted));
-            JsonNode backlog = get(ApiCall.to("/v1/adjustments/backlog").with("tenant", wanted.tenant))
-                    .json();
-            require(backlog.required("logs_behind").asInt() == 0, "backfills wait");
-            List<JsonNode> restated = restatedSpans(wanted.span);
-            require(restated.stream().allMatch(span -> span.required("finished").asBoolean()), restated);
-            requireNoLostCorrection(wanted);
+
+            long position = fitThrough(wanted);
             List<Row> rows = wanted.sizeS == null
-                    ? Row.merged(
-                            tiles.stream().map(tile -> rowsOf(tile, wanted)).toList())
+                    ? Row.merged(tiles.stream()
+                            .map(tile -> rowsOf(tile, wanted, position))
+                            .toList())
                     : rowsOf(get(usage(wanted)).json(), wanted.tenant);
-            require(restatedSpans(wanted.span).equals(restated), "restated meanwhile");
+
             check(wanted, !wanted.allowIncomplete, rows, beganMs);
             return null;
         } catch (NotNow refusal) {
@@ -117,35 +117,26 @@ final class Accountant {
 
     private void requireSettled(WindowRun tile, Wanted wanted) {
         Window span = new Window(tile.toS() - tile.fromS(), tile.fromS());
-        for (JsonNode window : get(usage(new Wanted("-", span, tile.sizeS(), wanted.allowIncomplete)))
+        for (JsonNode window : get(usage(new Wanted(wanted.tenant, span, tile.sizeS(), wanted.allowIncomplete)))
                 .json()
                 .required("windows")) {
             require(window.path("sealed").asBoolean() || window.path("settled").asBoolean(), window);
         }
     }
 
-    private List<JsonNode> restatedSpans(Window span) {
-        return StreamSupport.stream(get(ApiCall.to("/v1/restated-spans")).json().spliterator(), false)
-                .filter(each -> each.required("from_s").asLong() < span.endS()
-                        && span.startS() < each.required("until_s").asLong())
-                .toList();
+    /** With {@code --allow-incomplete} the command warns of a flaw and goes on, but then promises nothing. */
+    private long fitThrough(Wanted wanted) {
+        JsonNode standing = get(about("/v1/invoice-standing", wanted)).json();
+        require(!standing.has("awaited") && standing.required("flaws").isEmpty(), standing);
+        return standing.required("position").asLong();
     }
 
-    /** With {@code --allow-incomplete} the command warns and goes on, but then promises nothing. */
-    private void requireNoLostCorrection(Wanted wanted) {
-        for (JsonNode lost : get(ApiCall.to("/v1/lost-corrections").with("tenant", wanted.tenant))
-                .json()) {
-            long fromS = Instant.parse(lost.required("from").asText()).getEpochSecond();
-            long untilS = Instant.parse(lost.required("to").asText()).getEpochSecond();
-            require(untilS <= wanted.span.startS() || wanted.span.endS() <= fromS, lost);
-        }
-    }
-
-    private Bytes rowsOf(WindowRun tile, Wanted wanted) {
+    private Bytes rowsOf(WindowRun tile, Wanted wanted, long throughPosition) {
         return get(ApiCall.to("/v1/windows/{size}/{start}/adjusted-rows")
                         .with("size", Durations.format(tile.sizeS()))
                         .with("start", Instant.ofEpochSecond(tile.fromS()))
                         .with("windows", tile.count())
+                        .with("through", throughPosition)
                         .with("tenant", wanted.tenant)
                         .with("incomplete", wanted.allowIncomplete))
                 .body();

@@ -1,11 +1,11 @@
 package dev.switchyard.simulator;
 
-import dev.switchyard.core.adjustment.InheritedRestaters;
-import dev.switchyard.core.adjustment.Restaters;
-import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.ledger.LedgerState;
+import dev.switchyard.core.revision.Head;
+import dev.switchyard.core.revision.Target;
+import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
@@ -19,6 +19,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -67,11 +68,10 @@ final class Recovery {
         Window always = new Window(world.realMs() / 1000 / HOUR_S * HOUR_S * 2, 0);
 
         simulation.await("corrections to end", () -> {
-            Unfinished left =
-                    Unfinished.in(referee.ledger().reads().adjustments().store());
+            Unfinished left = referee.ledger().reads().corrections().unfinished();
             if (left.any() && !isAsking) {
                 isAsking = true;
-                new Restater(simulation).abandon(always, reply -> isAsking = false);
+                new Restater(simulation).abandon(Target.of(always), reply -> isAsking = false);
             }
             return !left.any();
         });
@@ -113,14 +113,15 @@ final class Recovery {
     /** No patch reaches a build that has restated. */
     private void replaceFailingRestaters() {
         Map<String, Build> kept = referee.decisions.state().config().keptBuilds();
-        for (Restaters.Span span :
-                referee.ledger().reads().adjustments().standing(0).restaters()) {
+        for (Head head : referee.ledger().reads().corrections().ownHeads()) {
             if (!isAsking
-                    && !InheritedRestaters.includes(span)
-                    && Objects.requireNonNull(kept.get(span.build())).settings().containsKey("fails_on")) {
+                    && Head.of(
+                                    head.target(),
+                                    referee.ledger().reads().corrections().heads())
+                            .equals(Optional.of(head))
+                    && Objects.requireNonNull(kept.get(head.build())).settings().containsKey("fails_on")) {
                 isAsking = true;
-                new Restater(simulation)
-                        .handOver(new Window(span.untilS() - span.fromS(), span.fromS()), () -> isAsking = false);
+                new Restater(simulation).handOver(head.target(), () -> isAsking = false);
             }
         }
     }

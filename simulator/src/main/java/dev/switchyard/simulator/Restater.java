@@ -1,6 +1,7 @@
 package dev.switchyard.simulator;
 
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.revision.Target;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.check.Restatements;
@@ -20,7 +21,7 @@ final class Restater {
 
     private final Simulation simulation;
     private final World world;
-    private final List<Window> failed = new ArrayList<>();
+    private final List<Target> failed = new ArrayList<>();
 
     Restater(Simulation simulation) {
         this.simulation = simulation;
@@ -34,12 +35,20 @@ final class Restater {
 
     private void act() {
         boolean again = !failed.isEmpty() && world.chance(0.5);
-        Window span = again ? failed.remove(world.between(0, failed.size() - 1)) : someSpan();
+        Target target = again ? failed.remove(world.between(0, failed.size() - 1)) : someTarget();
         if (world.chance(again ? 0.5 : 0.15)) {
-            abandon(span, reply -> {});
+            abandon(target, reply -> {});
         } else {
-            restate(span);
+            restate(target);
         }
+    }
+
+    private Target someTarget() {
+        Window span = someSpan();
+        return new Target(
+                span.startS(),
+                span.endS(),
+                world.chance(0.3) ? simulation.someEvent().identity().tenant() : null);
     }
 
     /** Mostly of whole largest windows that are due to have sealed, since others are mostly refused. */
@@ -55,15 +64,15 @@ final class Restater {
         return new Window(lengthS, untilS - lengthS);
     }
 
-    void abandon(Window span, Consumer<ApiCall.Reply> answered) {
-        simulation.client.call(dated("/v1/restate/abandon", span), reply -> {
-            world.note("abandoning " + span + ": " + reply);
+    void abandon(Target target, Consumer<ApiCall.Reply> answered) {
+        simulation.client.call(dated("/v1/restate/abandon", target), reply -> {
+            world.note("abandoning " + target + ": " + reply);
             answered.accept(reply);
         });
     }
 
-    /** Gives the span's later backfills to a version whose job does not fail, if there is one. */
-    void handOver(Window span, Runnable ended) {
+    /** Gives the target's later backfills to a version whose job does not fail, if there is one. */
+    void handOver(Target target, Runnable ended) {
         Node node = world.oneOf(simulation.cluster.nodes);
         node.builds().entrySet().stream()
                 .filter(each -> !each.getKey().contains("+")
@@ -72,27 +81,28 @@ final class Restater {
                 .ifPresentOrElse(
                         sound -> {
                             simulation.referee.books.restatements.handedOver(
-                                    span, sound.getKey(), sound.getValue().settings());
+                                    target, sound.getKey(), sound.getValue().settings());
                             node.handle(
-                                    dated("/v1/restate/later-backfills", span).with("with", sound.getKey()),
+                                    dated("/v1/restate/later-backfills", target).with("with", sound.getKey()),
                                     reply -> ended.run());
                         },
                         ended);
     }
 
-    private ApiCall dated(String path, Window span) {
-        return ApiCall.to(path)
-                .between(span.startS(), span.endS())
+    private ApiCall dated(String path, Target target) {
+        ApiCall call = ApiCall.to(path)
+                .between(target.fromS(), target.untilS())
                 .with("log_time", Instant.ofEpochSecond(simulation.referee.decisions.timeS()));
+        return target.tenant() == null ? call : call.with("tenant", target.tenant());
     }
 
     /** The command sends it only once. */
-    private void restate(Window span) {
+    private void restate(Target target) {
         String version = world.oneOf(List.copyOf(
                         simulation.referee.decisions.state().config().builds().keySet()))
                 .replace("+trial", "");
         boolean dryRun = world.chance(0.05);
-        ApiCall call = dated("/v1/restate", span).with("with", version).with("dry_run", dryRun);
+        ApiCall call = dated("/v1/restate", target).with("with", version).with("dry_run", dryRun);
         Node node = world.oneOf(simulation.cluster.nodes);
         node.machine.after(world.hopMs(), () -> {
             Build build = node.builds().get(version);
@@ -100,36 +110,38 @@ final class Restater {
                 node.handle(call, reply -> {});
                 return;
             }
-            Restatements.Attempt attempt = simulation.referee.books.restatements.began(span, version, build.settings());
-            world.note(node.machine.name + " restates " + span + " with " + build);
-            simulation.restated.add(span);
+            Restatements.Attempt attempt =
+                    simulation.referee.books.restatements.began(target, version, build.settings());
+            world.note(node.machine.name + " restates " + target + " with " + build);
+            simulation.restated.add(target.span());
             if (world.chance(0.3)) {
-                interrupt(node, span, newestAdjustment(), world.nowMs() + 2000);
+                interrupt(node, target, world.nowMs() + 2000);
             }
             node.machine.onStart(emptyDisk -> attempt.inDoubt());
-            node.handle(call, reply -> ended(attempt, span, version, reply));
+            node.handle(call, reply -> ended(attempt, target, version, reply));
         });
     }
 
     /** A fault seldom falls between two pieces of a run by chance. */
-    private void interrupt(Node node, Window span, long before, long untilMs) {
-        if (newestAdjustment() > before) {
+    private void interrupt(Node node, Target target, long untilMs) {
+        if (isStaging()) {
             node.machine.freeze();
             world.after(world.between(500, 3000), node.machine::thaw);
             if (world.chance(0.5)) {
-                abandon(span, reply -> {});
+                abandon(target, reply -> {});
             }
         } else if (world.nowMs() < untilMs) {
-            world.after(5, () -> interrupt(node, span, before, untilMs));
+            world.after(5, () -> interrupt(node, target, untilMs));
         }
     }
 
-    private long newestAdjustment() {
-        return simulation.referee.ledger().reads().adjustments().newest();
+    private boolean isStaging() {
+        return simulation.referee.ledger().reads().corrections().drafts().stream()
+                .anyMatch(draft -> draft.slices() > 0);
     }
 
-    private void ended(Restatements.Attempt attempt, Window span, String version, ApiCall.Reply reply) {
-        world.note("restating " + span + ": "
+    private void ended(Restatements.Attempt attempt, Target target, String version, ApiCall.Reply reply) {
+        world.note("restating " + target + ": "
                 + (reply.isOk() ? reply.json().required("adjustments") + " adjustments" : reply));
         if (reply.isOk()) {
             List<String> leftOut = new ArrayList<>();
@@ -145,10 +157,10 @@ final class Restater {
             }
         } else if (reply.status() == REFUSED) {
             attempt.refused();
-            simulation.restated.remove(span);
+            simulation.restated.remove(target.span());
         } else {
             attempt.inDoubt();
-            failed.add(span);
+            failed.add(target);
         }
     }
 }

@@ -1,6 +1,7 @@
 package dev.switchyard.simulator;
 
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.check.Usage;
@@ -10,11 +11,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Random events and reads. Both crowd the boundaries, where mistakes show. */
 final class Traffic {
+    /** Shares tenant 0's bucket, so that a correction of one can spoil the other. */
+    private static final int NEIGHBOUR = IntStream.iterate(1, i -> i + 1)
+            .filter(i -> Partitioner.bucket("tenant-" + i) == Partitioner.bucket("tenant-0"))
+            .findFirst()
+            .orElseThrow();
+
     static final String RARE_METER = "exports";
     /** How the ids of a few events start. */
     static final String RARE_ID = "rare-";
@@ -84,7 +92,8 @@ final class Traffic {
     }
 
     private String tenant() {
-        return "tenant-" + (world.chance(0.3) ? 0 : world.between(1, tenants));
+        int number = world.chance(0.3) ? 0 : world.between(1, tenants);
+        return "tenant-" + (number % 4 == 1 ? NEIGHBOUR : number);
     }
 
     private long timeNanos() {

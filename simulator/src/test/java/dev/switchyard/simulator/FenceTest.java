@@ -4,14 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
-import dev.switchyard.core.adjustment.LostCorrection;
-import dev.switchyard.core.adjustment.LostCorrections;
-import dev.switchyard.core.adjustment.RestateRuns;
-import dev.switchyard.core.adjustment.StaleBackfills;
-import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerState;
+import dev.switchyard.core.revision.Cells;
+import dev.switchyard.core.revision.Draft;
+import dev.switchyard.core.revision.Flaw;
+import dev.switchyard.core.revision.Order;
+import dev.switchyard.core.revision.Recompute;
+import dev.switchyard.core.revision.Revise;
+import dev.switchyard.core.revision.RevisionBook;
+import dev.switchyard.core.revision.Target;
+import dev.switchyard.core.revision.Tenants;
+import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.GuardTerms;
@@ -44,6 +49,7 @@ class FenceTest {
 
     private final MemorySealedStore sealed = new MemorySealedStore();
     private LedgerState ledger = replica();
+    private long draft;
     private Timeline timeline = Timeline.EMPTY.withEpoch(V1, Map.of(), SETTINGS).withTick(WINDOW.startS() - 1);
 
     @Test
@@ -63,9 +69,11 @@ class FenceTest {
 
         adjustBothWays("v1-b0");
         assertThat(ledger.reads().adjustments().newest()).isZero();
+        assertThat(drafts()).isEmpty();
         assertThat(ledger.reads().leastBuilds()).isEqualTo(Map.of("v1", "v1-b1"));
         adjustBothWays("v1-b1");
-        assertThat(ledger.reads().adjustments().newest()).isEqualTo(2);
+        assertThat(ledger.reads().adjustments().newest()).isEqualTo(1);
+        assertThat(drafts()).hasSize(1);
     }
 
     @Test
@@ -75,14 +83,14 @@ class FenceTest {
         adjust(new AdjustmentSlice.Basis(0, 6, 6), new Window(2, WINDOW.startS() - 100));
         recompute();
 
-        List<StaleBackfills.Stale> stale = ledger.reads().staleBackfills();
-        assertThat(stale).extracting(StaleBackfills.Stale::window).containsExactly(WINDOW);
-        assertThat(stale.get(0).buckets().stream()).containsExactly(Partitioner.bucket("acme"));
+        List<Order> stale = orders();
+        assertThat(stale).extracting(order -> order.target().span()).containsExactly(WINDOW);
+        assertThat(stale.get(0).cells().tenants().buckets().stream()).containsExactly(Partitioner.bucket("acme"));
         assertThat(ledger.reads().summary().toMend()).isEqualTo(stale);
-        offer(List.of(stale.get(0).mended(Map.of("v1", "v1-b0"))));
-        assertThat(ledger.reads().staleBackfills()).isEqualTo(stale);
-        offer(List.of(stale.get(0).mended(Map.of("v1", "v1-b1"))));
-        assertThat(ledger.reads().staleBackfills()).isEmpty();
+        mend(stale.get(0), "v1-b0");
+        assertThat(orders()).isEqualTo(stale);
+        mend(stale.get(0), "v1-b1");
+        assertThat(orders()).isEmpty();
     }
 
     @Test
@@ -95,70 +103,83 @@ class FenceTest {
 
         give(hold);
         give(older.sparingBackfills());
-        assertThat(ledger.reads().staleBackfills()).isEmpty();
+        assertThat(orders()).isEmpty();
         give(hold);
         give(older);
-        assertThat(ledger.reads().staleBackfills()).hasSize(1);
+        assertThat(orders()).hasSize(1);
     }
 
     @Test
     void aBackupsStaleBackfillsOutlastRecomputesAndTheirMendUnlessTheOrderIsOlder() {
         tickThrough(1);
         adjust(new AdjustmentSlice.Basis(0, 5, 5), WINDOW);
-        new Unfinished(List.of(), List.of(new StaleBackfills.Stale(3, WINDOW, BucketSet.ALL, "v1", "v1-b1", null)))
-                .restoreTo(sealed.adjustments());
-        List<StaleBackfills.Stale> inherited = ledger.reads().staleBackfills();
+        inheritAnOrder();
+        List<Order> inherited = orders();
 
         recompute();
         recompute();
-        List<StaleBackfills.Stale> own = ledger.reads().summary().toMend();
+        List<Order> own = ledger.reads().summary().toMend();
         assertThat(own).hasSize(1);
-        offer(List.of(own.get(0).mended(Map.of("v1", "v1-b1"))));
-        assertThat(ledger.reads().staleBackfills()).hasSize(1).isEqualTo(inherited);
+        mend(own.get(0), "v1-b1");
+        assertThat(orders()).hasSize(1).isEqualTo(inherited);
 
         recompute(UnaryOperator.identity());
-        assertThat(ledger.reads().staleBackfills()).singleElement().matches(StaleBackfills.Stale::canBeMended);
+        assertThat(orders()).singleElement().matches(Order::needsMending);
     }
 
     @Test
     void abandoningABackupsCorrectionLeavesTheClustersOwnMendUntilThatHasFailed() {
         tickThrough(1);
         adjust(new AdjustmentSlice.Basis(0, 5, 5), WINDOW);
-        new Unfinished(List.of(), List.of(new StaleBackfills.Stale(3, WINDOW, BucketSet.ALL, "v1", "v1-b1", null)))
-                .restoreTo(sealed.adjustments());
+        inheritAnOrder();
         recompute();
-        StaleBackfills.Stale own = ledger.reads().summary().toMend().get(0);
-        offer(List.of(RestateRuns.beginning(1, WINDOW, "v1", "v1-b1", true)));
-        AdjustmentSlice abandon = LostCorrections.abandoning(WINDOW.startS(), WINDOW.endS());
+        Order own = ledger.reads().summary().toMend().get(0);
+        beginMending(own, "v1-b1");
+        Revise abandon = new Revise.Abandon(new Revise.Asked(Target.of(WINDOW), "", 1));
         tickThrough(3600);
 
-        offer(List.of(abandon, abandon));
-        assertThat(ledger.reads().staleBackfills()).containsExactly(own);
-        assertThat(new RestateRuns(sealed.adjustments()).all()).hasSize(1);
+        revise(abandon, abandon);
+        assertThat(orders()).containsExactly(own);
+        assertThat(drafts()).hasSize(1);
 
-        offer(List.of(own.mendFailed(), abandon));
-        assertThat(ledger.reads().staleBackfills()).isEmpty();
-        assertThat(new RestateRuns(sealed.adjustments()).all()).isEmpty();
-        assertThat(Unfinished.in(sealed.adjustments()).lost())
-                .extracting(LostCorrection::inherited)
+        revise(new Revise.MendFailed(WINDOW), abandon);
+        assertThat(orders()).isEmpty();
+        assertThat(drafts()).isEmpty();
+        assertThat(ledger.reads().corrections().unfinished().flaws())
+                .extracting(Flaw::inherited)
                 .containsExactly(true, false);
     }
 
     @Test
+    void aMendDoesNotUndoARestatementThatCameFirst() {
+        tickThrough(1);
+        adjust(new AdjustmentSlice.Basis(0, 5, 5), WINDOW);
+        recompute();
+        beginMending(orders().get(0), "v1-b1");
+        beginRestating("v1-b1");
+        assertThat(drafts()).hasSize(2);
+
+        revise(new Revise.Swap(draft, 1));
+
+        assertThat(orders()).isEmpty();
+        assertThat(drafts()).isEmpty();
+    }
+
+    @Test
     void aClosedClusterEndsAnOperatorsRestatementAndBeginsNoneUntilItIsOpenAgain() {
-        RestateRuns runs = new RestateRuns(sealed.adjustments());
-        offer(List.of(RestateRuns.beginning(1, WINDOW, "v1", "v1-b0", false)));
-        assertThat(runs.all()).hasSize(1);
+
+        beginRestating("v1-b0");
+        assertThat(drafts()).hasSize(1);
 
         timeline = timeline.withClosed(true, SETTINGS);
         tickThrough(1);
-        offer(List.of(RestateRuns.beginning(2, WINDOW, "v1", "v1-b0", false)));
-        assertThat(runs.all()).isEmpty();
+        beginRestating("v1-b0");
+        assertThat(drafts()).isEmpty();
 
         timeline = timeline.withClosed(false, SETTINGS);
         tickThrough(2);
-        offer(List.of(RestateRuns.beginning(3, WINDOW, "v1", "v1-b0", false)));
-        assertThat(runs.all()).hasSize(1);
+        beginRestating("v1-b0");
+        assertThat(drafts()).hasSize(1);
     }
 
     @Test
@@ -172,15 +193,15 @@ class FenceTest {
         recompute();
 
         assertThat(ledger.reads().adjustments().newest()).isZero();
-        assertThat(ledger.reads().staleBackfills()).singleElement().satisfies(stale -> {
-            assertThat(stale.window()).isEqualTo(WINDOW);
-            assertThat(stale.buckets().stream()).containsExactly(7, 8);
+        assertThat(orders()).singleElement().satisfies(stale -> {
+            assertThat(stale.target().span()).isEqualTo(WINDOW);
+            assertThat(stale.cells().tenants().buckets().stream()).containsExactly(7, 8);
         });
     }
 
     @Test
     void theyGoToTheRecomputesCodeWhileSomeVersionHasItAndElseWhereANewBackfillWould() {
-        StaleBackfills.Stale stale = new StaleBackfills.Stale(1, WINDOW, BucketSet.ALL, "v2", "v2-b1", "v3");
+        Order stale = Order.ofRecompute(WINDOW, BucketSet.ALL, new Recompute(1, "v2", "v2-b1", "v3"));
 
         assertThat(menderOf(stale, "v1-b0", "v2-b1", "v3-b0")).isEqualTo("v2");
         assertThat(menderOf(stale, "v1-b0", "v2-b2", "v3-b0")).isEqualTo("v3");
@@ -195,7 +216,7 @@ class FenceTest {
         GuardTerms guard = new GuardTerms(2, "v2", "v1", 0, List.of("new"));
         timeline = timeline.withEpoch(Map.of("v2", BucketSet.ALL), Map.of(), guard, null, SETTINGS);
         Window later = new Window(2, WINDOW.startS() + 100);
-        StaleBackfills.Stale stale = new StaleBackfills.Stale(3, later, BucketSet.ALL, "v2", "v2-b1", null);
+        Order stale = Order.ofRecompute(later, BucketSet.ALL, new Recompute(3, "v2", "v2-b1", null));
 
         assertThat(stale.menders(deployed("v1-b0", "v2-b1"), timeline.routing()))
                 .extracting(share -> share.version()
@@ -211,8 +232,8 @@ class FenceTest {
         tickThrough(10);
         timeline = timeline.withEpoch(Map.of("v2", BucketSet.ALL), Map.of(), SETTINGS);
         order(LedgerOrder.fence("v1", timeline.timeS(), "v1-b3"));
-        StaleBackfills.Stale repaired = new StaleBackfills.Stale(2, guarded, BucketSet.ALL, "v2", null, "v1");
-        StaleBackfills.Stale rolledBack = new StaleBackfills.Stale(2, guarded, BucketSet.ALL, "v2", "v2-b1", "v1");
+        Order repaired = Order.ofRecompute(guarded, BucketSet.ALL, new Recompute(2, "v2", null, "v1"));
+        Order rolledBack = Order.ofRecompute(guarded, BucketSet.ALL, new Recompute(2, "v2", "v2-b1", "v1"));
 
         assertThat(sharesOf(repaired, "v1-b3", "v2-b2")).containsExactly("v1[old]", "v2[new]");
         assertThat(mendersOf(rolledBack, "v1-b3", "v2-b2")).containsOnly("v1");
@@ -228,17 +249,17 @@ class FenceTest {
         timeline = timeline.withEpoch(timeline.routing().newest().owners(), Map.of(), null, order, SETTINGS);
     }
 
-    private Stream<String> mendersOf(StaleBackfills.Stale stale, String... builds) {
-        return stale.menders(deployed(builds), timeline.routing()).stream().map(StaleBackfills.Share::version);
+    private Stream<String> mendersOf(Order stale, String... builds) {
+        return stale.menders(deployed(builds), timeline.routing()).stream().map(Recompute.Share::version);
     }
 
-    private Stream<String> sharesOf(StaleBackfills.Stale stale, String... builds) {
+    private Stream<String> sharesOf(Order stale, String... builds) {
         return stale.menders(deployed(builds), timeline.routing()).stream()
                 .map(share -> share.version()
                         + Stream.of("old", "new").filter(share.meters()).toList());
     }
 
-    private String menderOf(StaleBackfills.Stale stale, String... builds) {
+    private String menderOf(Order stale, String... builds) {
         return stale.menders(deployed(builds), timeline.routing()).get(0).version();
     }
 
@@ -261,7 +282,48 @@ class FenceTest {
     private void adjustBothWays(String build) {
         Map<String, String> builds = Map.of("v1", build);
         adjust(new AdjustmentSlice.Basis(0, 5, 5, EventRange.ALL, 0, builds), WINDOW);
-        adjust(AdjustmentSlice.Basis.restating(1, builds), WINDOW);
+        beginRestating(build);
+    }
+
+    private void beginRestating(String build) {
+        revise(new Revise.Begin(
+                ++draft,
+                Cells.of(WINDOW, Tenants.ALL),
+                Map.of("v1", build),
+                new Revise.Asked(Target.of(WINDOW), build, timeline.timeS())));
+    }
+
+    private void beginMending(Order order, String build) {
+        revise(new Revise.Begin(++draft, order.cells(), Map.of("v1", build), null));
+    }
+
+    private void mend(Order order, String build) {
+        beginMending(order, build);
+        revise(new Revise.Swap(draft, 1));
+    }
+
+    private void inheritAnOrder() {
+        Order order = Order.ofRecompute(WINDOW, BucketSet.ALL, new Recompute(3, "v1", "v1-b1", null));
+        new RevisionBook(
+                        SETTINGS,
+                        sealed.adjustments(),
+                        new RevisionBook.Ledger(() -> 0, timeline::routing, () -> 0, Map::of))
+                .restore(new Unfinished(List.of(order), List.of()));
+        apply(List.of());
+    }
+
+    private List<Order> orders() {
+        return ledger.reads().corrections().unfinished().orders();
+    }
+
+    private List<Draft> drafts() {
+        return ledger.reads().corrections().drafts();
+    }
+
+    private void revise(Revise... steps) {
+        ledger.apply(
+                new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), null, List.of(), List.of(steps))
+                        .encode());
     }
 
     private void adjust(AdjustmentSlice.Basis basis, Window window) {
@@ -272,7 +334,8 @@ class FenceTest {
     }
 
     private void offer(List<AdjustmentSlice> slices) {
-        ledger.apply(new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), null, slices).encode());
+        ledger.apply(
+                new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), null, slices, List.of()).encode());
     }
 
     @Test

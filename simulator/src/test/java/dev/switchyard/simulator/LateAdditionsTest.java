@@ -3,25 +3,14 @@ package dev.switchyard.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
-import dev.switchyard.core.adjustment.AdjustmentBook;
-import dev.switchyard.core.adjustment.AdjustmentSlice;
-import dev.switchyard.core.adjustment.InvoiceCheck;
-import dev.switchyard.core.adjustment.InvoiceStanding;
-import dev.switchyard.core.adjustment.LateAdditions;
-import dev.switchyard.core.adjustment.RestateRuns;
-import dev.switchyard.core.adjustment.RestatedSpans;
-import dev.switchyard.core.adjustment.Restaters;
-import dev.switchyard.core.adjustment.Unfinished;
+import dev.switchyard.core.revision.Revise;
+import dev.switchyard.core.revision.Target;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
-import dev.switchyard.core.timeline.Timeline;
-import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
-import dev.switchyard.protocol.WindowRun;
-import dev.switchyard.simulator.node.MemorySealedStore;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -38,8 +27,11 @@ class LateAdditionsTest {
     private static final Map<String, BucketSet> V1 = Map.of("v1", BucketSet.ALL);
     private static final Map<String, BucketSet> CANARY = Map.of("v1", ACME.complement(), "v2", ACME);
 
-    private final AdjustmentBook book = new AdjustmentBook(new MemorySealedStore().adjustments());
-    private Timeline timeline = Timeline.EMPTY.withEpoch(V1, Map.of(), SETTINGS).withTick(START_S);
+    private final TestBook book = new TestBook(SETTINGS);
+
+    LateAdditionsTest() {
+        book.timeline = book.timeline.withTick(START_S);
+    }
 
     @Test
     void theyAreThoseOfTheTenantsAndWindowsThatItOwned() {
@@ -63,7 +55,7 @@ class LateAdditionsTest {
     @Test
     void aGuardDoesNotVouchForUnsealedWindowsSinceItMayYetBeWaived() {
         ownFrom(10, CANARY, new GuardTerms(2, "v2", "v1", 0, List.of()));
-        late().doubt(LedgerOrder.doubt("v2", START_S + 99, "v2-b1", 0), START_S, START_S + 60);
+        book.open().doubt(LedgerOrder.doubt("v2", START_S + 99, "v2-b1", 0), START_S, START_S + 60);
 
         assertThat(refused("acme")).isEqualTo(".....xxxxx .x");
     }
@@ -79,7 +71,8 @@ class LateAdditionsTest {
     @Test
     void whatOpenedAfterALaterBuildsFenceIsSpared() {
         ownFrom(10, CANARY, null);
-        timeline = timeline.withTick(START_S + 35)
+        book.timeline = book.timeline
+                .withTick(START_S + 35)
                 .withEpoch(CANARY, Map.of(), null, LedgerOrder.fence("v2", START_S + 35, "v2-b2"), SETTINGS);
         doubt(0);
 
@@ -94,7 +87,7 @@ class LateAdditionsTest {
         recompute("v2-b2", null);
         assertThat(refused("acme")).isEqualTo(".xxxxxxx.. ..");
 
-        take(RestatedSpans.finishing(START_S + 30, START_S + 50));
+        restate(30, 50, "v3-b3");
         assertThat(refused("acme")).isEqualTo(".xx..xxx.. ..");
     }
 
@@ -130,45 +123,45 @@ class LateAdditionsTest {
     @Test
     void whatItBackfilledOrRestatedCountsTooAndItsOwnRunCannotPutThatRight() {
         AdjustmentBlock noRow = AdjustmentBlock.empty(new Window(10, START_S), Partitioner.bucket("acme"), "v2");
-        AdjustmentSlice.cut(new AdjustmentSlice.Basis(0, 1, 1), 1, List.of(noRow), Bytes.EMPTY, 1000)
-                .forEach(this::take);
-        restate(50, 100, "v2", "v2-b1");
-        restate(90, 100, "v3", "v3-b2");
-        take(RestateRuns.beginning(7, new Window(100, START_S), "v2", "v2-b1", false));
+        book.backfill(List.of(noRow));
+        restate(50, 100, "v2-b1");
+        restate(90, 100, "v3-b2");
+        long own = book.begin(target(0, 100), "v2-b1", 100);
         doubt(0);
 
-        take(RestatedSpans.finishing(START_S, START_S + 100).ofRun(7));
+        book.swap(own, 1);
 
         assertThat(refused("acme")).isEqualTo("x....xxxx. .x");
     }
 
     @Test
     void handingOverASpansLaterBackfillsLeavesItsRowsInDoubtUntilItIsRestated() {
-        restate(0, 100, "v2", "v2-b1");
-        take(Restaters.mark(START_S, START_S + 50, "v3", "v3-b2"));
-        take(Restaters.mark(START_S + 50, START_S + 100, "v3", "v3-b2"));
-        restate(50, 100, "v3", "v3-b2");
+        restate(0, 100, "v2-b1");
+        book.take(new Revise.HandOver(new Revise.Asked(target(0, 100), "v3-b2", 100)));
+        restate(50, 100, "v3-b2");
         doubt(0);
 
         assertThat(refused("acme")).isEqualTo("xxxxx..... x.");
     }
 
-    private void restate(long fromS, long untilS, String version, String build) {
-        take(RestateRuns.beginning(1, new Window(untilS - fromS, START_S + fromS), version, build, false));
-        take(Restaters.mark(START_S + fromS, START_S + untilS, version, build).ofRun(1));
-        take(RestateRuns.ending(1));
+    private void restate(long fromS, long untilS, String build) {
+        book.swap(book.begin(target(fromS, untilS), build, 100), 1);
+    }
+
+    private static Target target(long fromS, long untilS) {
+        return new Target(START_S + fromS, START_S + untilS, null);
     }
 
     private void ownFrom(long afterS, Map<String, BucketSet> owners, @Nullable GuardTerms guard) {
-        timeline = timeline.withTick(START_S + afterS - 1).withEpoch(owners, Map.of(), guard, null, SETTINGS);
+        book.timeline = book.timeline.withTick(START_S + afterS - 1).withEpoch(owners, Map.of(), guard, null, SETTINGS);
     }
 
     private void order(LedgerOrder order) {
-        timeline = timeline.withEpoch(CANARY, Map.of(), null, order, SETTINGS);
+        book.timeline = book.timeline.withEpoch(CANARY, Map.of(), null, order, SETTINGS);
     }
 
     private void recompute(String build, @Nullable String like) {
-        late().recomputed(replacement(build, like));
+        book.open().recomputed(replacement(build, like));
     }
 
     private static LedgerOrder replacement(String build, @Nullable String like) {
@@ -178,15 +171,9 @@ class LateAdditionsTest {
     }
 
     private void doubt(long sealedS) {
-        late().doubt(LedgerOrder.doubt("v2", START_S + 99, "v2-b1", 0), Math.max(START_S, sealedS), START_S + 110);
-    }
-
-    private LateAdditions late() {
-        return new LateAdditions(book.view(), timeline.routing(), SETTINGS);
-    }
-
-    private void take(AdjustmentSlice slice) {
-        book.take(slice, START_S, 0);
+        book.leastBuilds.put("v2", "v2-b2");
+        book.open().addEpoch(book.timeline.routing().newest());
+        book.open().doubt(LedgerOrder.doubt("v2", START_S + 99, "v2-b1", 0), Math.max(START_S, sealedS), START_S + 110);
     }
 
     private String refused(String tenant) {
@@ -198,8 +185,6 @@ class LateAdditionsTest {
     }
 
     private boolean isRefused(String tenant, Window window) {
-        InvoiceStanding standing = new InvoiceStanding.Query(tenant, List.of(WindowRun.of(window)))
-                .answer(0, true, Unfinished.in(book.view().store()));
-        return new InvoiceCheck(standing).lost() != null;
+        return !book.standing(tenant, window).flaws().isEmpty();
     }
 }

@@ -2,12 +2,11 @@ package dev.switchyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.core.adjustment.InvoiceCheck;
-import dev.switchyard.core.adjustment.InvoiceStanding;
 import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.ledger.ShardReport;
 import dev.switchyard.core.ledger.reply.LedgerVitals;
+import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
@@ -119,7 +118,7 @@ class WaivedLateAdditionTest {
 
     private boolean isRefused() {
         InvoiceStanding.Query query = new InvoiceStanding.Query("acme", List.of(WindowRun.of(WINDOW)));
-        return new InvoiceCheck(ledger.reads().invoiceStanding(query)).lost() != null;
+        return !ledger.reads().invoiceStanding(query).flaws().isEmpty();
     }
 
     private void give(LedgerOrder order) {

@@ -64,7 +64,7 @@ class PlannedMoveTest {
             assertThat(billedBySize(second, large)).containsExactly("1007", "1007");
             assertThat(second.done(restate).get("adjustments").asLong()).isZero();
             made = eras(second).get(1).corrections();
-            assertThat(made.restaters()).hasSize(1);
+            assertThat(made.heads()).hasSize(1);
             second.done("backup", folder.resolve("second"));
         }
 

@@ -11,10 +11,10 @@ import dev.switchyard.client.api.Adjustments;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
-import dev.switchyard.client.api.Usage;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -175,7 +175,7 @@ class RestateTest {
     /** It uses the versions of the third test. The crowd's members are several times what a piece may hold. */
     @Test
     @Order(6)
-    void oneTenantsRowsAreRestatedInPartsAndOnlyALargeDistinctMeterThatDiffersIsLeft() {
+    void oneTenantsRowsAreRestatedInPartsAndSoIsALargeDistinctMeter() {
         Window large = Window.containing(10, Instant.now().getEpochSecond() - 1800);
         recorded(restate(large, "wrong"));
         biller.backfill(IntStream.range(0, 600)
@@ -190,29 +190,22 @@ class RestateTest {
         assertThat(recorded(restate(large, "right"))).isEqualTo(2);
         assertThat(biller.invoice("crowd", large)).isEqualTo(" / peak 600 1, users 600 600");
 
-        assertThat(restate(large, "v1").exits(3).stdout()).contains("the meter users of crowd");
-        assertThat(CLUSTER.run("export", "--from", start(large), "--to", end(large))
-                        .exits(1)
-                        .stderr())
-                .contains("has begun and not finished");
-        assertThatThrownBy(() -> CLUSTER.api().withPatience(Duration.ZERO).usage("crowd", 10, start(large), end(large)))
-                .hasMessageContaining("has begun and not finished");
-        restate(large, "v1", "--abandon").exits(0);
-        assertThat(CLUSTER.run(
-                                "export",
-                                "--from",
-                                start(large),
-                                "--to",
-                                end(large),
-                                "--tenant",
-                                "crowd",
-                                "--allow-incomplete")
+        recorded(restate(large, "v1"));
+        assertThat(CLUSTER.run("export", "--from", start(large), "--to", end(large), "--tenant", "crowd")
                         .exits(0)
                         .stdout())
-                .contains("\"users\",600,", "\"vm\",600,0,")
-                .doesNotContain("peak");
+                .contains("\"vm\",600,0,")
+                .doesNotContain("peak", "users");
+        int before = biller.adjustments("crowd").size();
         restate(large, "right").exits(0);
         assertThat(biller.invoice("crowd", large)).isEqualTo(" / peak 600 1, users 600 600");
+        assertThat(biller.adjustments("crowd").stream()
+                        .skip(before)
+                        .filter(each -> each.meter().equals("users")))
+                .as("each part has the whole meter's value, and lists no members")
+                .hasSizeGreaterThan(2)
+                .allMatch(each -> each.value().intValueExact() == 600
+                        && (each.state() == null || each.state().isNull()));
     }
 
     private static Map<String, Object> vm(Instant time, int quota, int running, String session, String name) {
@@ -250,7 +243,7 @@ class RestateTest {
 
     @Test
     @Order(5)
-    void aSpanThatIsHalfRestatedIsNotExportedUntilThatIsFinishedAndIsIncompleteIfAbandoned(@TempDir Path folder) {
+    void aRestatementThatFailsHalfWayHoldsUpItsInvoicesAndLeavesNothingIfAbandoned(@TempDir Path folder) {
         Window span = Window.containing(600, Instant.now().getEpochSecond() - 7200);
         biller.backfill(List.of(
                 event("early", start(span), 1), event("poison", end(span).minusSeconds(1), 1)));
@@ -274,20 +267,37 @@ class RestateTest {
                 .contains("--with");
         CLUSTER.run("restate", "--abandon", "--from", start(span), "--to", end(span))
                 .exits(0);
-        assertThat(CLUSTER.run(export).exits(1).stderr()).contains("restated only in part", "--allow-incomplete");
-        Cli allowed = CLUSTER.run("export", "--from", start(span), "--to", end(span), "--allow-incomplete")
-                .exits(0);
-        assertThat(allowed.stdout()).contains("\"early\",\"calls\",2,2,", "\"poison\",\"calls\",1,1,");
-        assertThat(allowed.stderr()).contains("restated only in part");
-        String usage = "/v1/tenants/early/usage?from=" + start(span) + "&to=" + end(span);
-        assertThatThrownBy(() -> CLUSTER.api().get(usage, Usage.class)).hasMessageContaining("restated only in part");
-        assertThat(CLUSTER.api().get(usage + "&incomplete=true", Usage.class))
-                .extracting(Usage::status, Usage::sealed)
-                .containsExactly("incomplete", false);
-        assertThat(biller.invoice("poison", span)).isEqualTo(" / calls 1 1");
+        assertThat(CLUSTER.run(export).exits(0).stdout())
+                .contains("\"early\",\"calls\",1,1,", "\"poison\",\"calls\",1,1,");
+        assertThat(biller.invoice("early", span)).isEqualTo(" / calls 1 1");
+        assertThat(recorded(restate(span, "v1"))).isZero();
+    }
 
-        assertThat(recorded(restate(span, "v1"))).isEqualTo(2);
-        assertThat(CLUSTER.run(export).exits(0).stdout()).contains("\"early\",\"calls\",1,1,");
+    /** It uses the versions of the first and fifth tests. */
+    @Test
+    @Order(7)
+    void oneTenantIsRestatedAloneAndItsNeighbourInTheBucketKeepsItsOwner() {
+        String neighbour = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "n" + i)
+                .filter(name -> Partitioner.bucket(name) == Partitioner.bucket("alone"))
+                .findFirst()
+                .orElseThrow();
+        Window large = Window.containing(10, Instant.now().getEpochSecond() - 10_800);
+        Runnable backfill = () -> biller.backfill(Stream.of("alone", neighbour, "poison")
+                .map(tenant -> event(tenant, start(large), 1))
+                .toList());
+        backfill.run();
+        assertThat(biller.invoice("alone", large)).isEqualTo(" / calls 1 1");
+
+        assertThat(recorded(restate(large, "picky", "--tenant", "alone"))).isEqualTo(2);
+        backfill.run();
+
+        assertThat(biller.invoice("alone", large)).isEqualTo(" / calls 4 4");
+        assertThat(biller.invoice(neighbour, large)).isEqualTo(" / calls 2 2");
+        assertThat(biller.invoice("poison", large)).isEqualTo(" / calls 2 2");
+        recorded(restate(large, "bad"));
+        backfill.run();
+        assertThat(biller.invoice("alone", large)).isEqualTo(" / calls 3 30");
     }
 
     public static final class DoublesButFailsOnPoison implements Job {

@@ -139,7 +139,7 @@ public final class BackupCommand extends ClusterCommand {
 
     /** A closed cluster cannot finish it. */
     private static void requireClosable(Start start) {
-        if (!start.unfinished().spans().isEmpty()) {
+        if (start.unfinished().orders().stream().anyMatch(order -> order.recompute() == null)) {
             throw Failure.refused(
                     "restating has not finished for " + start.unfinished().describe()
                             + "; finish it while the cluster is open, or run `restate --abandon`");

@@ -5,10 +5,16 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Table;
 import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.core.restate.RestateProgress;
 import dev.switchyard.core.restate.RestateReport;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -20,6 +26,7 @@ import picocli.CommandLine.Option;
         })
 public final class RestateCommand extends ClusterCommand {
     private static final Duration TIMEOUT = Duration.ofHours(12);
+    private static final long PROGRESS_EVERY_S = 10;
     private static final int SHOWN = 20;
 
     @Option(names = "--from", required = true, paramLabel = "TIME", description = "Such as 2027-01-04T10:00:00Z.")
@@ -38,12 +45,13 @@ public final class RestateCommand extends ClusterCommand {
             description = "The version that computes them. Not needed with --abandon.")
     private String version = "";
 
+    @Option(names = "--tenant", paramLabel = "NAME", description = "This tenant alone.")
+    private @Nullable String tenant;
+
     @Option(names = "--dry-run", description = "Only show the differences.")
     private boolean dryRun;
 
-    @Option(
-            names = "--abandon",
-            description = "Leave a run that failed half done. Its span is then incomplete until it is restated.")
+    @Option(names = "--abandon", description = "Give up a run that failed, so that invoices no longer wait for it.")
     private boolean abandon;
 
     @Option(
@@ -62,7 +70,8 @@ public final class RestateCommand extends ClusterCommand {
         }
         Operator operator = connect();
         String span = "?from=" + ClusterApi.escape(from.strip()) + "&to=" + ClusterApi.escape(to.strip()) + "&log_time="
-                + ClusterApi.escape(operator.logTime());
+                + ClusterApi.escape(operator.logTime())
+                + (tenant == null ? "" : "&tenant=" + ClusterApi.escape(tenant));
         String with = "&with=" + ClusterApi.escape(version);
         if (laterBackfills) {
             JsonNode reply = operator.postOnce("/v1/restate/later-backfills" + span + with, Duration.ofMinutes(2));
@@ -74,14 +83,37 @@ public final class RestateCommand extends ClusterCommand {
         if (abandon) {
             JsonNode spans = operator.postOnce("/v1/restate/abandon" + span, Duration.ofSeconds(30));
             return out.result(Map.of("spans", spans), """
-                    What was unfinished in this span stays as it is, and counts as incomplete: `export` needs --allow-incomplete \
-                    for it, and `usage` incomplete=true.
+                    A restatement that was unfinished in this span is given up, and the totals stay as they are. Where that leaves a correction \
+                    half done, `export` needs --allow-incomplete, and `usage` incomplete=true.
                     If the cluster is restating the backfills of a recomputed window there, that goes on unless it has failed.""");
         }
         String query = span + with + "&dry_run=" + dryRun;
-        JsonNode reply = operator.postOnce("/v1/restate" + query, TIMEOUT);
+        JsonNode reply = withProgress(operator, "/v1/restate" + query);
         RestateReport report = Operator.convert(reply, RestateReport.class);
         return out.result(reply, summary(report) + differences(report));
+    }
+
+    private JsonNode withProgress(Operator operator, String path) {
+        ScheduledExecutorService watcher = Executors.newSingleThreadScheduledExecutor();
+        try {
+            var unused = watcher.scheduleWithFixedDelay(
+                    () -> showProgress(operator), PROGRESS_EVERY_S, PROGRESS_EVERY_S, TimeUnit.SECONDS);
+            return operator.postOnce(path, TIMEOUT);
+        } finally {
+            watcher.shutdownNow();
+        }
+    }
+
+    private void showProgress(Operator operator) {
+        try {
+            Stream.of(Operator.convert(operator.get("/v1/restate"), RestateProgress[].class))
+                    .filter(each -> each.version().equals(version) && Objects.equals(each.tenant(), tenant))
+                    .reduce((older, newer) -> newer)
+                    .ifPresent(own -> out.note("Pass %d has come to %s, of %s to %s."
+                            .formatted(own.pass(), own.doneUntil(), own.from(), own.to())));
+        } catch (RuntimeException e) {
+            // The call that restates has its own answer.
+        }
     }
 
     private static String summary(RestateReport report) {

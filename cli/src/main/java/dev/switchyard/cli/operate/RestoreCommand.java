@@ -4,7 +4,6 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
-import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
@@ -12,6 +11,7 @@ import dev.switchyard.core.backup.UnrecordedHolds;
 import dev.switchyard.core.control.Command.OpenRestored;
 import dev.switchyard.core.control.Command.SetRetention;
 import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -111,7 +111,7 @@ public final class RestoreCommand extends ClusterCommand {
         backup.start().waiting().stream()
                 .limit(3)
                 .forEach(some -> out.note("WARNING: for some tenants, "
-                        + some.lost().describe() + ". Invoices count that as incomplete."));
+                        + some.flaw(backup.start().settings()).describe() + ". Invoices count that as incomplete."));
         long completeFromS = done.completeFromS();
         if (completeFromS == Long.MIN_VALUE) {
             return out.result(result(backup, null, List.of()), "Restored " + content + ".");

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.switchyard.cli.Switchyard;
-import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupParser;
 import dev.switchyard.core.backup.BackupRecord.End;
@@ -14,8 +13,10 @@ import dev.switchyard.core.backup.BackupRecord.Start;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreProgress;
+import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
@@ -81,6 +82,8 @@ class BackupCommandsTest {
             restoreQueries.add(call.getRequestURI().getQuery());
             reply(call, call.getRequestBody().transferTo(uploaded) == 0 ? 200 : sliceStatus, progress);
         });
+        node.createContext("/v1/commands", call -> reply(call, 200, Outcome.done("open", Map.of("closed", false))));
+        node.createContext("/v1/closed-logs", call -> reply(call, 200, Map.of("closed", 0)));
         node.start();
         Files.writeString(
                 dir.resolve("cluster.json"), """

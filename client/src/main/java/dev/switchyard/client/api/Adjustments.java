@@ -24,7 +24,7 @@ public record Adjustments(List<Adjustment> adjustments, long next) {
      * @param aggregate null for a sum
      * @param value for other aggregates, the result of the backfilled events alone, or of the whole restated row
      * @param state what merging needs beside the value: the {@code time} of a latest amount, or a distinct meter's
-     *     {@code members}. A backfill's value and state are merged into the row's, and restated ones replace them.
+     *     {@code members} unless they are too many. A backfill's value and state are merged into the row's, and restated ones replace them.
      */
     public record Adjustment(
             long position,

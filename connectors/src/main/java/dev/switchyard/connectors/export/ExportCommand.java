@@ -7,9 +7,8 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
 import dev.switchyard.cli.Text;
-import dev.switchyard.connectors.AdjustmentPages;
 import dev.switchyard.connectors.ClusterFacts;
-import dev.switchyard.connectors.Restating;
+import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.raft.Disk;
 import java.io.BufferedWriter;
@@ -139,32 +138,29 @@ public final class ExportCommand implements Subcommand {
         List<Long> sizesS =
                 span == null ? ClusterFacts.of(reads.api()).settings().windowsS() : List.of(span.sizeS());
         // The first wait lets the windows' states be read, and the second covers what came meanwhile.
-        awaitCorrections(reads, chosen);
+        reads.awaitCorrections(chosen, size, wait);
         List<Span> tiles = chosen.tiles(sizesS);
         SortedMap<Window, Boolean> incomplete = reads.await(tiles, allowUnsealed, wait);
         if (!incomplete.isEmpty()) {
             out.note("WARNING: events may be missing from " + Text.count(incomplete.size(), "incomplete window")
                     + ", the first " + incomplete.firstKey() + " and the last " + incomplete.lastKey() + ".");
         }
-        Restating before = awaitCorrections(reads, chosen);
-        reads.lostCorrections(chosen.from(), chosen.to()).forEach(lost -> out.note("WARNING: " + lost + "."));
+        InvoiceStanding standing = reads.awaitCorrections(chosen, size, wait);
+        if (!standing.flaws().isEmpty() && !allowIncomplete) {
+            throw Failure.refused("nothing was exported: " + standing.flaws().get(0)
+                    + ". Add --allow-incomplete to take what there is");
+        }
+        standing.flaws().forEach(flaw -> out.note("WARNING: " + flaw + "."));
         long unsettled =
                 incomplete.values().stream().filter(settled -> !settled).count();
         Export export = span == null
-                ? new PeriodExport(reads, tiles, tenant, chosenFormat())
-                : new WindowExport(reads, span, tenant, chosenFormat());
+                ? new PeriodExport(reads, tiles, tenant, standing.position(), chosenFormat())
+                : new WindowExport(reads, span, tenant, standing.position(), chosenFormat());
         return writer -> {
             Export.Summary summary = export.writeTo(writer);
-            before.requireNoneSince();
+
             return new Export.Summary(summary.windows(), summary.rows(), summary.unsealed() + unsettled);
         };
-    }
-
-    private Restating awaitCorrections(Reads reads, Period chosen) throws InterruptedException {
-        if (!AdjustmentPages.awaitBackfills(reads.api(), tenant, wait)) {
-            throw Failure.refused("nothing was exported. Some " + AdjustmentPages.BACKLOG + "; if none is, use --wait");
-        }
-        return Restating.now(reads.api(), chosen.from(), chosen.to()).awaitFinished(wait);
     }
 
     private ExportFormat chosenFormat() {

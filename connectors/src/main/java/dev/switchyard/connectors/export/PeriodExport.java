@@ -38,6 +38,7 @@ final class PeriodExport implements Export {
     private final Reads reads;
     private final List<Span> spans;
     private final @Nullable String tenant;
+    private final long throughPosition;
     private final ExportFormat format;
     private long rows;
 
@@ -45,7 +46,8 @@ final class PeriodExport implements Export {
     private record Range(int from, int to, @Nullable RowTable merged) {}
 
     /** @param spans consecutive */
-    PeriodExport(Reads reads, List<Span> spans, @Nullable String tenant, ExportFormat format) {
+    PeriodExport(Reads reads, List<Span> spans, @Nullable String tenant, long throughPosition, ExportFormat format) {
+        this.throughPosition = throughPosition;
         this.reads = reads;
         this.spans = spans;
         this.tenant = tenant;
@@ -121,8 +123,8 @@ final class PeriodExport implements Export {
     }
 
     private String path(Span part, String query) {
-        return ClusterApi.path(part.window(0)) + "/adjusted-rows?windows=" + part.windows() + "&" + query
-                + (reads.allowIncomplete() ? "&incomplete=true" : "");
+        return ClusterApi.path(part.window(0)) + "/adjusted-rows?windows=" + part.windows() + "&through="
+                + throughPosition + "&" + query + (reads.allowIncomplete() ? "&incomplete=true" : "");
     }
 
     /** @param merged null if the query's rows did not fit */

@@ -5,21 +5,23 @@ import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Usage;
 import dev.switchyard.client.api.WindowState;
+import dev.switchyard.connectors.AdjustmentPages;
+import dev.switchyard.core.revision.InvoiceStanding;
+import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Window;
 import java.net.HttpURLConnection;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,8 +37,6 @@ record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplet
     private static final Duration RECHECK = Duration.ofMillis(250);
     /** A window's state is the same for every tenant, so any name will do to ask for it. */
     private static final String ANY_TENANT = "-";
-
-    private record LostSpan(Instant from, Instant to, String detail) {}
 
     /**
      * Waits until every window is sealed, or final if that is allowed. Refuses if one is not by then.
@@ -56,18 +56,31 @@ record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplet
         return incomplete;
     }
 
-    /** Refuses a period with a correction that will never be finished, unless that is allowed. Returns what they are. */
-    List<String> lostCorrections(Instant from, Instant to) {
-        String query = onlyTenant == null ? "" : "?tenant=" + ClusterApi.escape(onlyTenant);
-        List<String> lost = Stream.of(api.get("/v1/lost-corrections" + query, LostSpan[].class))
-                .filter(span -> span.from.isBefore(to) && from.isBefore(span.to))
-                .map(LostSpan::detail)
-                .toList();
-        if (!lost.isEmpty() && !allowIncomplete) {
-            throw Failure.refused(
-                    "nothing was exported: " + lost.get(0) + ". Add --allow-incomplete to take what there is");
+    /**
+     * Waits until no backfill or correction of a period is under way. Refuses if one still is by then.
+     *
+     * @param size null for the largest windows that fit
+     */
+    InvoiceStanding awaitCorrections(Period period, @Nullable Duration size, Duration wait)
+            throws InterruptedException {
+        String path =
+                "/v1/invoice-standing?from=" + period.from() + "&to=" + period.to() + "&incomplete=" + allowIncomplete
+                        + (size == null ? "" : "&window=" + Durations.format(size.toSeconds()))
+                        + (onlyTenant == null ? "" : "&tenant=" + ClusterApi.escape(onlyTenant));
+        long beganNs = System.nanoTime();
+        while (true) {
+            InvoiceStanding standing = api.get(path, InvoiceStanding.class);
+            if (standing.awaited() == null) {
+                return standing;
+            }
+            Duration least = standing.awaited().equals(InvoiceStanding.BACKFILLS)
+                    ? AdjustmentPages.LEAST_PATIENCE
+                    : Duration.ZERO;
+            if (System.nanoTime() - beganNs >= Math.max(wait.toNanos(), least.toNanos())) {
+                throw Failure.refused("nothing was exported: " + standing.awaited() + ". --wait waits for it");
+            }
+            Thread.sleep(RECHECK.toMillis());
         }
-        return lost;
     }
 
     /** For the read of one window. */
@@ -123,19 +136,9 @@ record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplet
         }
     }
 
-    /** A tenant's token may ask only under its own name. */
-    private List<Usage.Part> states(Span part) {
-        try {
-            return states(ANY_TENANT, part);
-        } catch (ApiException e) {
-            if (e.status() != HttpURLConnection.HTTP_FORBIDDEN || onlyTenant == null) {
-                throw e;
-            }
-            return states(onlyTenant, part);
-        }
-    }
-
-    private List<Usage.Part> states(String tenant, Span span) {
+    /** Another tenant's correction must not hold this one up, and a tenant's token may ask only under its own name. */
+    private List<Usage.Part> states(Span span) {
+        String tenant = Objects.requireNonNullElse(onlyTenant, ANY_TENANT);
         List<Usage.Part> states = new ArrayList<>();
         read(span, part -> api.usageStates(tenant, part.sizeS(), part.from(), part.to(), allowIncomplete), states::add);
         return states;

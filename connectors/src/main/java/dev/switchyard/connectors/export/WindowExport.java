@@ -26,6 +26,7 @@ final class WindowExport implements Export {
     private final Reads reads;
     private final Span span;
     private final @Nullable String tenant;
+    private final long throughPosition;
     private final ExportFormat format;
     /** By start, how a window's rows begin. */
     private final Map<Instant, String> windowParts = new HashMap<>();
@@ -33,7 +34,8 @@ final class WindowExport implements Export {
     private long rows;
     private long unsealed;
 
-    WindowExport(Reads reads, Span span, @Nullable String tenant, ExportFormat format) {
+    WindowExport(Reads reads, Span span, @Nullable String tenant, long throughPosition, ExportFormat format) {
+        this.throughPosition = throughPosition;
         this.reads = reads;
         this.span = span;
         this.tenant = tenant;
@@ -48,7 +50,12 @@ final class WindowExport implements Export {
         } else {
             writeOneTenant(out, tenant);
         }
-        AdjustmentPages.read(reads.api(), 0, tenant, page -> page.adjustments().forEach(each -> write(out, each)));
+        AdjustmentPages.read(
+                reads.api(),
+                0,
+                throughPosition,
+                tenant,
+                page -> page.adjustments().forEach(each -> write(out, each)));
         return new Summary(span.windows(), rows, unsealed);
     }
 

@@ -124,8 +124,8 @@ final class Copier {
         return stored.sum();
     }
 
-    void mergeValues(ClusterFacts cluster, boolean lastPass) {
-        merged.storeAll(cluster, lastPass);
+    void mergeValues(ClusterFacts cluster, long throughPosition, boolean lastPass) {
+        merged.storeAll(cluster, throughPosition, lastPass);
     }
 
     private void stage(Adjustment adjustment, Instant logTime) {

@@ -50,7 +50,7 @@ final class MergedValues {
     private final Staging staging;
 
     /** A window's backfills up to a position. One that another sink stores meanwhile may not be in the reply. */
-    private record Due(Window window, long position) {
+    private record Due(Window window, long position, long copiedThrough) {
         Object[] values() {
             return new Object[] {window.sizeS(), Instant.ofEpochSecond(window.startS()), position};
         }
@@ -63,7 +63,7 @@ final class MergedValues {
     }
 
     /** @param complete whether to ask for every window. The cluster's log time saves calls, but a cut-off node's is old. */
-    void storeAll(ClusterFacts cluster, boolean complete) {
+    void storeAll(ClusterFacts cluster, long throughPosition, boolean complete) {
         List<String> windows = sql.query("SELECT " + Sql.WINDOW + " || ' ' || max(position) FROM adjustments WHERE "
                 + UNMERGED + " GROUP BY window_s, window_start");
         sql.commit();
@@ -71,7 +71,8 @@ final class MergedValues {
             Window window = Sql.window(found);
             if (complete
                     || cluster.settings().sealsAtS(window) <= cluster.logTime().getEpochSecond()) {
-                store(new Due(window, Long.parseLong(found.substring(found.lastIndexOf(' ') + 1))));
+                long position = Long.parseLong(found.substring(found.lastIndexOf(' ') + 1));
+                store(new Due(window, Math.min(position, throughPosition), throughPosition));
             }
         }
     }
@@ -105,7 +106,7 @@ final class MergedValues {
                 ? "tenant=" + ClusterApi.escape(tenants.get(0))
                 : "buckets=" + Partitioner.bucket(tenants.get(0)) + "-"
                         + Partitioner.bucket(tenants.get(tenants.size() - 1));
-        String path = ClusterApi.path(due.window) + "/adjusted-rows?" + query;
+        String path = ClusterApi.path(due.window) + "/adjusted-rows?through=" + due.copiedThrough + "&" + query;
         Set<String> wanted = Set.copyOf(tenants);
         try {
             Bytes rows = Bytes.of(api.getBytes(path + "&most_bytes=" + MOST_BYTES_IN_MEMORY));

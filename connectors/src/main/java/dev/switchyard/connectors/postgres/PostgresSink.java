@@ -6,11 +6,12 @@ import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.connectors.AdjustmentPages;
 import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.connectors.Outage;
-import dev.switchyard.connectors.Restating;
 import dev.switchyard.core.backup.BackupRecord;
+import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.revision.InvoiceStanding;
+import dev.switchyard.core.revision.Order;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
@@ -96,7 +97,7 @@ final class PostgresSink {
             coverage.noteIncomplete(extent.history());
             UncorrectedSpans uncorrected = new UncorrectedSpans(
                     connections.get(0), schema, extent.settings().windowsS());
-            Restating restating = follow ? null : Restating.now(api, Instant.MIN, Instant.MAX);
+
             for (ClusterFacts now = first; now.clusterId().equals(extent.clusterId()); now = ClusterFacts.of(api)) {
                 changes += copier.copyWindows(now.logTime(), follow ? LONG_POLL : Duration.ZERO);
                 boolean lacksBackfills = !follow && !AdjustmentPages.awaitBackfills(api, null, Duration.ZERO);
@@ -113,10 +114,10 @@ final class PostgresSink {
                 databaseOutage.end();
                 clusterOutage.end();
                 if (lacksBackfills) {
-                    throw Failure.unknown("the copy is not complete: some " + AdjustmentPages.BACKLOG);
+                    throw Failure.unknown("the copy is not complete: " + InvoiceStanding.BACKFILLS);
                 }
-                if (restating != null) {
-                    restating.requireNoneSince();
+                if (!follow) {
+                    requireNoOrder(extent);
                     return new Summary(changes, adjustments, schema.position(Schema.Position.WINDOWS));
                 }
                 Thread.sleep(interval.toMillis());
@@ -128,7 +129,15 @@ final class PostgresSink {
         }
     }
 
-    /** Those from the start of an unfinished restatement on wait, so that the tables hold it whole or not at all. */
+    private static void requireNoOrder(BackupRecord.Start extent) {
+        for (Order order : extent.unfinished().orders()) {
+            if (order.isDue(window -> Era.thatSealed(window, extent.history().eras(), extent.settings()) != null)) {
+                throw Failure.unknown("the totals are not complete: " + order.describe());
+            }
+        }
+    }
+
+    /** Those from the start of a restatement that is recorded in part wait, so that the tables hold it whole or not at all. */
     private void copyAdjustments(
             Copier copier,
             UncorrectedSpans uncorrected,
@@ -136,12 +145,12 @@ final class PostgresSink {
             ClusterFacts now,
             boolean lastPass) {
         long throughPosition = extent.unfinished().wholeThrough(extent.adjustedThrough());
-        uncorrected.add(extent.unfinished().lost());
+        uncorrected.add(extent.unfinished().flaws());
         adjustments += copier.copyAdjustments(
                 throughPosition, now.logTime(), extent.history().keptFromS());
         if (throughPosition == extent.adjustedThrough()) {
-            uncorrected.keepOnly(extent.unfinished().lost());
-            copier.mergeValues(now, lastPass);
+            uncorrected.keepOnly(extent.unfinished().flaws());
+            copier.mergeValues(now, throughPosition, lastPass);
         } else if (throughPosition != heldAfterPosition) {
             heldAfterPosition = throughPosition;
             LOG.warn(

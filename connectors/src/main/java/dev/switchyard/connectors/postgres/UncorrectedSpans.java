@@ -1,7 +1,7 @@
 package dev.switchyard.connectors.postgres;
 
-import dev.switchyard.core.adjustment.LostCorrection;
-import dev.switchyard.protocol.Window;
+import dev.switchyard.core.revision.Flaw;
+import dev.switchyard.protocol.WindowRun;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +20,7 @@ final class UncorrectedSpans {
     private final Schema schema;
     private final List<Long> sizesS;
     /** Null until the table is known to hold these and no others. */
-    private @Nullable List<LostCorrection> listed;
+    private @Nullable List<Flaw> listed;
 
     UncorrectedSpans(Sql sql, Schema schema, List<Long> sizesS) {
         this.sql = sql;
@@ -29,7 +29,7 @@ final class UncorrectedSpans {
     }
 
     /** Call it before the adjustments of an abandoned restatement are stored. */
-    void add(List<LostCorrection> lost) {
+    void add(List<Flaw> lost) {
         if (!lost.equals(listed)) {
             listed = null;
             schema.requireOwned();
@@ -39,7 +39,7 @@ final class UncorrectedSpans {
     }
 
     /** Call it once all adjustments are stored, since a span leaves the list when a restatement has put it right. */
-    void keepOnly(List<LostCorrection> lost) {
+    void keepOnly(List<Flaw> lost) {
         if (!lost.equals(listed)) {
             schema.requireOwned();
             sql.update("DELETE FROM missed WHERE reason = 'uncorrected'");
@@ -50,16 +50,10 @@ final class UncorrectedSpans {
         }
     }
 
-    private void list(LostCorrection lost) {
-        for (long sizeS : sizesS) {
-            if (lost.concernsSize(sizeS)) {
-                sql.update(
-                        LIST,
-                        sizeS,
-                        Instant.ofEpochSecond(
-                                Window.containing(sizeS, lost.fromS()).startS()),
-                        Instant.ofEpochSecond(
-                                Window.containing(sizeS, lost.untilS() - 1).endS()));
+    private void list(Flaw lost) {
+        for (WindowRun run : lost.cells().runs()) {
+            if (sizesS.contains(run.sizeS())) {
+                sql.update(LIST, run.sizeS(), Instant.ofEpochSecond(run.fromS()), Instant.ofEpochSecond(run.toS()));
             }
         }
     }

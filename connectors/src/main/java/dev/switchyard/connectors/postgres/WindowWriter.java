@@ -99,10 +99,12 @@ final class WindowWriter {
         staging.finish();
         long sizeS = change.window().sizeS();
         Instant start = change.start();
+        // A window that may lack additions does not read as sealed. The table missed lists it.
+        boolean sealed = state.sealed() || change.sealed();
         Instant asOf = WindowText.asOf(change.window(), state);
-        if (sql.update(INSERT_WINDOW, sizeS, start, state.version(), state.sealed(), asOf) > 0) {
+        if (sql.update(INSERT_WINDOW, sizeS, start, state.version(), sealed, asOf) > 0) {
             sql.update(INSERT_TOTALS, sizeS, start);
-        } else if (raise(sizeS, start, state.version(), state.sealed(), asOf)) {
+        } else if (raise(sizeS, start, state.version(), sealed, asOf)) {
             sql.update(AMEND_TOTALS, sizeS, start, sizeS, start, sizeS, start);
         }
     }

@@ -38,7 +38,8 @@ class LargeTenantTest {
                     List.of(new Span(60, hour.minusSeconds(60), hour), new Span(3600, hour, hour.plusSeconds(3600)));
             StringWriter out = new StringWriter();
 
-            new PeriodExport(new Reads(api, "acme", false), spans, "acme", ExportFormat.CSV).writeTo(out);
+            new PeriodExport(new Reads(api, "acme", false), spans, "acme", Long.MAX_VALUE, ExportFormat.CSV)
+                    .writeTo(out);
 
             assertThat(out.toString().lines().skip(1))
                     .singleElement()

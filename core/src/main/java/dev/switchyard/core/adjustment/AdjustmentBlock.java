@@ -6,6 +6,7 @@ import dev.switchyard.core.rows.RowFolder;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.rows.SortedRows;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -16,7 +17,7 @@ import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ import org.jspecify.annotations.Nullable;
  * @param size how many there are: the members of a distinct meter are one
  * @param rows sorted; adding them to the window's rows, after those of earlier blocks, gives the adjusted rows
  * @param members all that the restated distinct meters among them now hold
+ * @param memberCount set in place of those, if it is a part of the difference of one meter that has too many to list
  */
 public record AdjustmentBlock(
         long position,
@@ -47,7 +50,12 @@ public record AdjustmentBlock(
         boolean restated,
         String version,
         Bytes rows,
-        Bytes members) {
+        Bytes members,
+        @Nullable Long memberCount) {
+    private static final int BACKFILLED = 0;
+    private static final int RESTATED = 1;
+    private static final int RESTATED_WITH_COUNT = 2;
+
     /** The rows must be merged. */
     public static List<AdjustmentBlock> backfilled(Window window, String version, Bytes rows) {
         return byBucket(rows).entrySet().stream()
@@ -81,6 +89,25 @@ public record AdjustmentBlock(
                 .toList();
     }
 
+    /** By window, the buckets of the blocks that a source gives. */
+    public static Map<Window, BucketSet> bucketsOf(Consumer<Consumer<AdjustmentBlock>> source) {
+        Map<Window, BitSet> bits = new HashMap<>();
+        source.accept(block ->
+                bits.computeIfAbsent(block.window, first -> new BitSet()).set(block.bucket));
+        Map<Window, BucketSet> buckets = new TreeMap<>();
+        bits.forEach((window, some) -> buckets.put(window, BucketSet.of(some.stream())));
+        return buckets;
+    }
+
+    /** The bytes of a list, in at least one slice. */
+    public static List<Bytes> inSlices(List<AdjustmentBlock> blocks, int sliceBytes) {
+        Encoder all = new Encoder();
+        all.putList(blocks, block -> block.write(all));
+        return IntStream.iterate(0, from -> from < all.size(), from -> from + sliceBytes)
+                .mapToObj(from -> new Bytes(all.array(), from, Math.min(sliceBytes, all.size() - from)))
+                .toList();
+    }
+
     private static Map<Integer, Encoder> byBucket(Bytes rows) {
         Map<Integer, Encoder> buckets = new TreeMap<>();
         SortedRows sorted = new SortedRows(List.of(rows));
@@ -109,7 +136,7 @@ public record AdjustmentBlock(
 
     private static AdjustmentBlock of(
             Window window, int bucket, boolean restated, String version, Bytes rows, Bytes members) {
-        return new AdjustmentBlock(0, sizeOf(rows), 0, window, bucket, restated, version, rows, members);
+        return new AdjustmentBlock(0, sizeOf(rows), 0, window, bucket, restated, version, rows, members, null);
     }
 
     private static int sizeOf(Bytes rows) {
@@ -127,21 +154,16 @@ public record AdjustmentBlock(
     }
 
     AdjustmentBlock numbered(long firstPosition, long timeS) {
-        return new AdjustmentBlock(firstPosition, size, timeS, window, bucket, restated, version, rows, members);
+        return new AdjustmentBlock(
+                firstPosition, size, timeS, window, bucket, restated, version, rows, members, memberCount);
+    }
+
+    public AdjustmentBlock withMemberCount(long count) {
+        return new AdjustmentBlock(position, size, atS, window, bucket, restated, version, rows, Bytes.EMPTY, count);
     }
 
     public long lastPosition() {
         return position + size - 1;
-    }
-
-    /** Whether it gives the same result before a backfill as after it. */
-    boolean onlyAdds() {
-        for (RowReader row = new RowReader(rows); row.next(); ) {
-            if (row.aggregate() != Aggregate.SUM) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** With one tenant's rows only, and so good for nothing but adding them. */
@@ -151,15 +173,7 @@ public record AdjustmentBlock(
 
     /** Likewise with only these of its rows. */
     public AdjustmentBlock narrowedTo(Bytes some) {
-        return new AdjustmentBlock(position, size, atS, window, bucket, restated, version, some, Bytes.EMPTY);
-    }
-
-    /** Whether it makes the same difference to the same window. */
-    public boolean isLike(AdjustmentBlock other) {
-        return window.equals(other.window)
-                && bucket == other.bucket
-                && restated == other.restated
-                && Arrays.equals(rows.copy(), other.rows.copy());
+        return new AdjustmentBlock(position, size, atS, window, bucket, restated, version, some, Bytes.EMPTY, null);
     }
 
     /**
@@ -201,7 +215,9 @@ public record AdjustmentBlock(
         Aggregate aggregate = row.aggregate();
         Adjustment.State state = aggregate == null ? null : states.get(RowName.of(row, aggregate));
         BigDecimal value = row.value();
-        if (aggregate == Aggregate.DISTINCT) {
+        if (memberCount != null) {
+            value = BigDecimal.valueOf(memberCount);
+        } else if (aggregate == Aggregate.DISTINCT) {
             List<String> names = state == null || state.members() == null ? List.of() : state.members();
             state = new Adjustment.State(null, names);
             value = BigDecimal.valueOf(names.size());
@@ -262,20 +278,29 @@ public record AdjustmentBlock(
     public Encoder write(Encoder out) {
         out.putVarint(position).putVarint(size).putVarint(atS);
         out.putVarint(window.sizeS()).putSigned(window.startS()).putVarint(bucket);
-        return out.putBoolean(restated).putString(version).putBytes(rows).putBytes(members);
+        out.putByte(memberCount != null ? RESTATED_WITH_COUNT : restated ? RESTATED : BACKFILLED);
+        out.putString(version).putBytes(rows).putBytes(members);
+        return memberCount == null ? out : out.putVarint(memberCount);
     }
 
     public static AdjustmentBlock read(Decoder in) {
+        long position = in.getVarint();
+        int size = in.getInt();
+        long atS = in.getVarint();
+        Window window = new Window(in.getVarint(), in.getSigned());
+        int bucket = in.getInt();
+        int kind = in.getByte();
         return new AdjustmentBlock(
-                in.getVarint(),
-                in.getInt(),
-                in.getVarint(),
-                new Window(in.getVarint(), in.getSigned()),
-                in.getInt(),
-                in.getBoolean(),
+                position,
+                size,
+                atS,
+                window,
+                bucket,
+                kind != BACKFILLED,
                 in.getString(),
                 in.getBytes(),
-                in.getBytes());
+                in.getBytes(),
+                kind == RESTATED_WITH_COUNT ? Long.valueOf(in.getVarint()) : null);
     }
 
     /** Roughly its encoded size. */

@@ -5,9 +5,10 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
- * Numbers adjustments and records each once, however often it is offered. All that it knows is in the store, so it takes
+ * Numbers and stores adjustments, and keeps each log's {@link BackfillCursor}. All that it knows is in the store, so it takes
  * no memory, and a snapshot of the store holds it. Only the ledger's thread uses it.
  */
 public final class AdjustmentBook {
@@ -19,40 +20,32 @@ public final class AdjustmentBook {
         newest = AdjustmentKeys.number(store.get(AdjustmentKeys.NEWEST));
     }
 
-    /** @param leastPosition new positions lie above it */
-    public void take(AdjustmentSlice slice, long timeS, long leastPosition) {
-        AdjustmentSlice.Basis basis = slice.basis();
-        if (!new RestateOrder(store).admits(slice, timeS)
-                || new RestateRuns(store).take(slice)
-                || new RestatedSpans(store).take(slice, newest)
-                || new LostCorrections(store).take(basis)
-                || new Restaters(store).take(slice)
-                || new StaleBackfills(store).take(basis)) {
-            return;
-        }
-        boolean restating = basis.partition() == AdjustmentSlice.Basis.RESTATING;
-        if (!restating && !basis.follows(view().standing(basis.partition()))) {
-            return;
-        }
-        Bytes list = assemble(slice);
-        if (list.isEmpty()) {
-            return;
-        }
-        for (AdjustmentBlock block : new Decoder(list).getList(AdjustmentBlock::read)) {
-            if (block.size() == 0) {
-                new StaleBackfills(store).noteDropped(block);
-            } else if (!restating || !isOvertaken(block, basis.from())) {
-                put(block.numbered(Math.max(newest, leastPosition) + 1, timeS));
-            }
-        }
-        if (!restating) {
-            BackfillCursor moved = view().cursor(basis.partition()).after(basis);
+    /**
+     * Gives a block the next positions. An empty one is only noted, since another build may make rows of its events.
+     *
+     * @param leastPosition new positions lie above it
+     */
+    public void add(AdjustmentBlock block, long timeS, long leastPosition) {
+        if (block.size() == 0) {
             store.put(
-                    AdjustmentKeys.cursor(basis.partition()),
-                    moved.write(new Encoder()).bytes());
+                    AdjustmentKeys.dropped(block.window(), block.bucket()),
+                    block.write(new Encoder()).bytes());
+        } else {
+            put(block.numbered(Math.max(newest, leastPosition) + 1, timeS));
         }
-        if (!slice.finding().isEmpty()) {
-            store.put(AdjustmentKeys.FINDING, slice.finding());
+    }
+
+    /** Moves a log's cursor past the step that this slice has completed. */
+    public void pass(AdjustmentSlice last) {
+        int partition = last.basis().partition();
+        store.put(
+                AdjustmentKeys.cursor(partition),
+                view().cursor(partition)
+                        .after(last.basis())
+                        .write(new Encoder())
+                        .bytes());
+        if (!last.finding().isEmpty()) {
+            store.put(AdjustmentKeys.FINDING, last.finding());
         }
     }
 
@@ -62,7 +55,13 @@ public final class AdjustmentBook {
     }
 
     /** The slice's whole list; empty until all of it is here. It also drops what abandoned attempts have left. */
-    private Bytes assemble(AdjustmentSlice slice) {
+    public Optional<List<AdjustmentBlock>> assemble(AdjustmentSlice slice) {
+        return Optional.of(join(slice))
+                .filter(list -> !list.isEmpty())
+                .map(list -> new Decoder(list).getList(AdjustmentBlock::read));
+    }
+
+    private Bytes join(AdjustmentSlice slice) {
         int partition = slice.basis().partition();
         byte[] key = AdjustmentKeys.staged(partition, slice.attempt(), slice.number());
         if (!slice.last()) {
@@ -91,12 +90,6 @@ public final class AdjustmentBook {
         return list.putRaw(slice.bytes()).bytes();
     }
 
-    /** Whether the rows from which this difference was taken have changed since, in a way that makes it wrong. */
-    private boolean isOvertaken(AdjustmentBlock restated, long seenPosition) {
-        List<AdjustmentBlock> later = view().of(restated.window(), restated.bucket(), seenPosition);
-        return !later.isEmpty() && (!restated.onlyAdds() || later.stream().anyMatch(AdjustmentBlock::restated));
-    }
-
     /** Stores a block that has its positions, which must lie above all others. */
     public void put(AdjustmentBlock block) {
         newest = block.lastPosition();
@@ -107,11 +100,6 @@ public final class AdjustmentBook {
         store.put(AdjustmentKeys.inBucket(block.bucket(), newest), position);
         store.put(AdjustmentKeys.inWindow(block.window(), block.bucket(), newest), position);
         store.put(AdjustmentKeys.NEWEST, position);
-    }
-
-    /** The serial of the partition's last entry whose backfills are recorded; 0 if none is. */
-    public long cursor(int partition) {
-        return view().cursor(partition).serial();
     }
 
     public AdjustmentView view() {

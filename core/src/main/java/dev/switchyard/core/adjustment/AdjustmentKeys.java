@@ -7,19 +7,23 @@ import dev.switchyard.protocol.Window;
 import java.nio.ByteBuffer;
 
 /** The keys under which adjustments are stored: a letter, then numbers in an order that their bytes keep. */
-final class AdjustmentKeys {
+public final class AdjustmentKeys {
     static final byte[] NEWEST = key('N');
     static final byte[] FINDING = key('F');
-    static final byte[] RESTATERS = key('V');
-    static final byte[] OLDER_RESTATERS = key('I');
-    static final byte[] INHERITED_RESTATERS = key('H');
-    static final byte[] HANDED_OVER = key('J');
-    static final byte[] STALE = key('D');
-    static final byte[] RUNS = key('L');
-    static final byte[] BEGUN = key('O');
-    static final byte[] UNFINISHED = key('U');
-    static final byte[] LOST = key('G');
-    static final byte[] FAILED_MENDS = key('M');
+    public static final byte[] HEADS = key('V');
+    public static final byte[] ORDERS = key('Q');
+    public static final byte[] FLAWS = key('G');
+    public static final byte[] REQUESTS = key('O');
+    public static final byte[] DRAFTS = key('H');
+    public static final byte[] ENDED_DRAFTS = key('J');
+    public static final byte[] PUBLICATION = key('M');
+
+    // Release 0.4 wrote the first three, and the others say how far the conversion has come.
+    public static final byte[] OLDER_STALE = key('D');
+    public static final byte[] OLDER_RUNS = key('L');
+    public static final byte[] OLDER_UNFINISHED = key('U');
+    public static final byte[] CONVERTED = key('I');
+    public static final byte[] OLDER_LAST_RESTATED = key('K');
 
     private AdjustmentKeys() {}
 
@@ -51,9 +55,14 @@ final class AdjustmentKeys {
         return key('E', window.sizeS(), window.startS(), bucket);
     }
 
-    /** Holds a {@link RestatedSpan}. */
-    static byte[] restated(long fromS, long untilS) {
-        return key('R', fromS, untilS);
+    /** Holds a slice of a draft's adjustments. */
+    public static byte[] drafted(long draft, int slice) {
+        return key('T', draft, slice);
+    }
+
+    /** Comes before the spans that release 0.4 restated from that time on. */
+    public static byte[] olderSpan(long fromS) {
+        return key('R', fromS);
     }
 
     private static byte[] key(char kind, long... numbers) {

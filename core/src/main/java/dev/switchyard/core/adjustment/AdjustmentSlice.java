@@ -5,11 +5,11 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Some bytes of a list of {@link AdjustmentBlock}s on their way into the ledger, which takes the list whole or not at all.
@@ -17,7 +17,7 @@ import java.util.stream.Collectors;
  * @param attempt differs from every other list's, so that slices of two never mix
  * @param number counts from 0
  * @param finding what the guard must hear of if the list is taken; mostly empty
- * @param run unless 0, it counts only while that one of the {@link RestateRuns} lasts
+ * @param run 0, except in the entries with which release 0.4 restated
  */
 public record AdjustmentSlice(
         Basis basis, long attempt, int number, boolean last, Bytes bytes, Bytes finding, long run) {
@@ -34,11 +34,11 @@ public record AdjustmentSlice(
     /**
      * What the list was computed from, which is how the ledger knows a repeat.
      *
-     * @param partition whose backfills they are; {@link #RESTATING} for restated windows
-     * @param from the serial of the first of those entries; or the newest position that restating took into account
+     * @param partition whose backfills they are. Releases up to 0.4 sent their corrections with negative ones.
+     * @param from the serial of the first of those entries
      * @param through the serial of the last
      * @param events which of their events; fewer than all only of a single entry
-     * @param restatements how many there had been, since they decide who computes a backfill
+     * @param head the number of the newest, since heads decide who computes a backfill
      * @param builds by version, the build that computed the rows
      * @param track the buckets of those events that it is about
      */
@@ -47,59 +47,31 @@ public record AdjustmentSlice(
             long from,
             long through,
             EventRange events,
-            long restatements,
+            long head,
             Map<String, String> builds,
             BackfillTrack track) {
-        static final int RESTATING = -1;
 
-        public Basis(
-                int partition,
-                long from,
-                long through,
-                EventRange events,
-                long restatements,
-                Map<String, String> builds) {
-            this(partition, from, through, events, restatements, builds, BackfillTrack.ALL);
+        public Basis(int partition, long from, long through, EventRange events, long head, Map<String, String> builds) {
+            this(partition, from, through, events, head, builds, BackfillTrack.ALL);
         }
 
         public Basis(int partition, long from, long through) {
             this(partition, from, through, EventRange.ALL, 0, Map.of());
         }
-
-        public static Basis restating(long seenPosition, Map<String, String> builds) {
-            return new Basis(RESTATING, seenPosition, 0, EventRange.ALL, 0, builds);
-        }
-
-        public boolean follows(BackfillStanding standing) {
-            return standing.cursor().takes(this) && restatements == standing.restatements();
-        }
     }
 
     /** It changes nothing, and is answered as any other. */
     public static AdjustmentSlice askingHowItStands(int partition) {
-        return empty(new Basis(partition, 0, 0));
-    }
-
-    /** It only marks something. */
-    public static AdjustmentSlice empty(Basis basis) {
-        return new AdjustmentSlice(basis, 0, 0, true, Bytes.EMPTY, Bytes.EMPTY, 0);
-    }
-
-    public AdjustmentSlice ofRun(long id) {
-        return new AdjustmentSlice(basis, attempt, number, last, bytes, finding, id);
+        return new AdjustmentSlice(new Basis(partition, 0, 0), 0, 0, true, Bytes.EMPTY, Bytes.EMPTY, 0);
     }
 
     /** At least one, as an empty list still moves a partition's cursor. */
     public static List<AdjustmentSlice> cut(
             Basis basis, long attempt, List<AdjustmentBlock> blocks, Bytes finding, int sliceBytes) {
-        Encoder all = new Encoder();
-        all.putList(blocks, block -> block.write(all));
-        List<AdjustmentSlice> slices = new ArrayList<>();
-        for (int from = 0; from < all.size(); from += sliceBytes) {
-            Bytes part = new Bytes(all.array(), from, Math.min(sliceBytes, all.size() - from));
-            slices.add(new AdjustmentSlice(basis, attempt, slices.size(), part.end() == all.size(), part, finding, 0));
-        }
-        return slices;
+        List<Bytes> parts = AdjustmentBlock.inSlices(blocks, sliceBytes);
+        return IntStream.range(0, parts.size())
+                .mapToObj(i -> new AdjustmentSlice(basis, attempt, i, i == parts.size() - 1, parts.get(i), finding, 0))
+                .toList();
     }
 
     public void write(Encoder out) {
@@ -108,7 +80,7 @@ public record AdjustmentSlice(
         out.putFixed(attempt)
                 .putVarint(number)
                 .putByte(WHOLE_BASIS | (last ? LAST : 0) | (run == 0 ? 0 : OF_A_RUN) | (onATrack ? ON_A_TRACK : 0));
-        basis.events.write(out).putVarint(basis.restatements);
+        basis.events.write(out).putVarint(basis.head);
         out.putList(
                 new TreeMap<>(basis.builds).entrySet(),
                 each -> out.putString(each.getKey()).putString(each.getValue()));

@@ -1,13 +1,14 @@
 package dev.switchyard.core.adjustment;
 
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The adjustments up to one position. It never changes, and any thread may read it. */
@@ -24,18 +25,6 @@ public record AdjustmentView(SortedStore store, long newest) {
     /** As the store has it now, so only for the ledger's thread. */
     public BackfillCursor cursor(int partition) {
         return BackfillCursor.decode(store.get(AdjustmentKeys.cursor(partition)));
-    }
-
-    /** Likewise. */
-    public BackfillStanding standing(int partition) {
-        return new BackfillStanding(
-                cursor(partition),
-                Stream.of(
-                                new InheritedRestaters(store).all(),
-                                new OlderRestaters(store).all(),
-                                new Restaters(store).all())
-                        .flatMap(List::stream)
-                        .toList());
     }
 
     /** A null tenant means all. The page may hold fewer than the limit, and is empty only if there are no more. */
@@ -68,7 +57,8 @@ public record AdjustmentView(SortedStore store, long newest) {
         return found;
     }
 
-    void visit(long afterPosition, @Nullable String tenant, Predicate<AdjustmentBlock> visitor) {
+    /** By position. With a tenant, only the blocks of its bucket. */
+    public void visit(long afterPosition, @Nullable String tenant, Predicate<AdjustmentBlock> visitor) {
         if (afterPosition >= newest) {
             return;
         }
@@ -87,7 +77,7 @@ public record AdjustmentView(SortedStore store, long newest) {
     }
 
     /** One window's blocks in one bucket, after a position and in order. */
-    List<AdjustmentBlock> of(Window window, int bucket, long afterPosition) {
+    public List<AdjustmentBlock> of(Window window, int bucket, long afterPosition) {
         List<AdjustmentBlock> found = new ArrayList<>();
         visitListed(
                 AdjustmentKeys.inWindow(window, bucket, afterPosition + 1),
@@ -107,6 +97,21 @@ public record AdjustmentView(SortedStore store, long newest) {
                     AdjustmentKeys.inWindow(first, bucket, afterPosition + 1),
                     AdjustmentKeys.inWindow(new Window(first.sizeS(), untilS), bucket, 0),
                     visitor);
+        }
+    }
+
+    /** Shows the visitor all blocks of the windows from the first until a time, with the {@linkplain AdjustmentBlock#empty empty} ones. */
+    public void visitWithEmpty(Window first, long untilS, Consumer<AdjustmentBlock> visitor) {
+        Predicate<AdjustmentBlock> each = block -> {
+            visitor.accept(block);
+            return true;
+        };
+        BucketSet.ALL.stream().forEach(bucket -> visit(first, 0, untilS, bucket, each));
+        if (first.startS() < untilS) {
+            store.scan(
+                    AdjustmentKeys.dropped(first, 0),
+                    AdjustmentKeys.dropped(new Window(first.sizeS(), untilS), 0),
+                    stored -> each.test(AdjustmentBlock.read(new Decoder(stored))));
         }
     }
 

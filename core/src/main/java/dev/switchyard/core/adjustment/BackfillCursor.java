@@ -76,7 +76,7 @@ public record BackfillCursor(long serial, long begun, int events, Map<Integer, B
     }
 
     /** A step begins at its sender's oldest unrecorded entry, so one that begins after its track's place leaves no gap. */
-    boolean takes(AdjustmentSlice.Basis step) {
+    public boolean takes(AdjustmentSlice.Basis step) {
         BackfillTrack track = step.track();
         return switch (track.kind()) {
             case ALL_BUT -> track.equals(others()) && isStartOf(step);

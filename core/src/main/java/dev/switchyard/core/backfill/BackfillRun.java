@@ -1,10 +1,10 @@
 package dev.switchyard.core.backfill;
 
-import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.PartitionEntry;
+import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Routing;
@@ -20,16 +20,11 @@ import org.jspecify.annotations.Nullable;
  * which they are in time, so a worker needs to know nothing of backfill.
  *
  * @param version whose build runs
- * @param restated null for the version's present build; otherwise a span that names the build to run
+ * @param head null for the version's present build; otherwise it names the build to run
  * @param mostRowBytes past this its rows are not wanted, and its events are computed in parts
  */
 public record BackfillRun(
-        String version,
-        Restaters.@Nullable Span restated,
-        Task task,
-        Checkpoint from,
-        List<Bytes> entries,
-        long mostRowBytes) {
+        String version, @Nullable Head head, Task task, Checkpoint from, List<Bytes> entries, long mostRowBytes) {
     /** What a step's rows may add up to. It holds them several times for each window size. */
     public static final int MAX_ROW_BYTES = 1 << 20;
 
@@ -47,7 +42,7 @@ public record BackfillRun(
      */
     static BackfillRun of(
             String version,
-            Restaters.@Nullable Span restated,
+            @Nullable Head head,
             Task task,
             Routing routing,
             List<EventBlock> blocks,
@@ -63,6 +58,6 @@ public record BackfillRun(
                     .encode());
         }
         return new BackfillRun(
-                version, restated, task, new Checkpoint(-1, -1, 0, 0, 0, routing, List.of()), entries, mostRowBytes);
+                version, head, task, new Checkpoint(-1, -1, 0, 0, 0, routing, List.of()), entries, mostRowBytes);
     }
 }

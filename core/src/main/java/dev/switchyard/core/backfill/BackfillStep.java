@@ -1,18 +1,19 @@
 package dev.switchyard.core.backfill;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
-import dev.switchyard.core.adjustment.BackfillStanding;
-import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.ledger.reply.Breach;
 import dev.switchyard.core.ledger.reply.Comparison;
+import dev.switchyard.core.revision.BackfillStanding;
+import dev.switchyard.core.revision.Head;
+import dev.switchyard.core.revision.Recompute;
+import dev.switchyard.core.revision.Tenants;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.timeline.BucketSet;
-import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Routing;
@@ -33,6 +34,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,27 +46,33 @@ public final class BackfillStep {
     /**
      * A version computing an owner's events: as that owner, in its place, or to be compared with it.
      *
-     * @param keptBuild the id of the one that restated their windows; null for the version's present build
+     * @param head null for the version's present build
      */
-    record Part(String owner, String version, @Nullable String keptBuild) {}
+    record Part(String owner, String version, @Nullable Head head) {}
 
-    private record Owned(Window window, String owner) {}
-
-    /** Who computes an owner's rows in a window, as decided when the step began. */
-    private record Billing(Part biller, @Nullable GuardTerms guard) {}
+    /** Who computes some of an owner's tenants in a window, as decided when the step began. */
+    private record Billing(
+            Window window,
+            Tenants tenants,
+            Part biller,
+            @Nullable GuardTerms guard) {
+        /** The biller, and then the guard's base. */
+        List<Part> parts() {
+            return guard == null ? List.of(biller) : List.of(biller, new Part(biller.owner, guard.base(), null));
+        }
+    }
 
     private final Settings settings;
     private final Routing routing;
     private final List<EventBlock> blocks;
     private final EventRange events;
-    private final BucketSet computed;
-    private final BackfillStanding standing;
-    private final Map<Window, BitSet> touched;
+
+    private final Map<Window, Tenants> touched;
     private final Map<String, String> builds = new TreeMap<>();
-    private final Map<Owned, Billing> billings = new LinkedHashMap<>();
+    private final List<Billing> billings = new ArrayList<>();
     private final Map<Part, Map<Window, RowTable>> rows = new LinkedHashMap<>();
-    /** By build, one of the spans that it restated. */
-    private final Map<String, Restaters.Span> restaters = new HashMap<>();
+    /** By build, the head that stands for all of that build's, so that it runs once. */
+    private final Map<String, Head> kept = new HashMap<>();
 
     private final long newestEpoch;
     private final List<Mismatch> mismatches = new ArrayList<>();
@@ -82,25 +91,31 @@ public final class BackfillStep {
             List<EventBlock> blocks,
             EventRange events,
             BucketSet computed) {
-        this.computed = computed;
+
         this.events = events;
-        this.standing = standing;
+
         this.settings = settings;
         this.blocks = blocks;
         newestEpoch = routing.newestNumber();
-        touched = touched();
+        touched = touched(computed, standing.heads());
         this.routing = neededOf(routing, touched.keySet());
-        touched.forEach((window, buckets) -> routing.at(window.startS())
+        touched.forEach((window, tenants) -> routing.at(window.startS())
                 .owners()
                 .forEach((owner, owned) -> {
-                    if (buckets.stream().anyMatch(owned::contains)) {
-                        plan(new Owned(window, owner), routing, deployed);
+                    Tenants left = planHeads(window, owner, tenants.intersection(Tenants.of(owned)), standing.heads());
+                    if (left.any()) {
+                        planOwner(window, owner, left, routing, deployed);
                     }
                 }));
     }
 
-    private Map<Window, BitSet> touched() {
-        Map<Window, BitSet> touched = new TreeMap<>();
+    /** By window, whose events it has. Those are whole buckets, but for the tenants that have a head of their own. */
+    private Map<Window, Tenants> touched(BucketSet computed, List<Head> heads) {
+        Tenants apart = new Tenants(
+                BucketSet.NONE,
+                heads.stream().flatMap(head -> Stream.ofNullable(head.tenant())).collect(Collectors.toSet()));
+        Map<Window, BitSet> buckets = new HashMap<>();
+        Map<Window, Tenants> found = new TreeMap<>();
         for (EventBlock block : blocks) {
             for (BlockReader event = events.of(BlockReader.alone(block)); event.next(); ) {
                 long timeS = Math.floorDiv(event.timeNanos(), EventFormat.NANOS_PER_SECOND);
@@ -109,12 +124,18 @@ public final class BackfillStep {
                     continue;
                 }
                 for (long sizeS : settings.windowsS()) {
-                    touched.computeIfAbsent(Window.containing(sizeS, timeS), added -> new BitSet())
-                            .set(bucket);
+                    Window window = Window.containing(sizeS, timeS);
+                    if (apart.any() && apart.contains(event.tenant())) {
+                        found.merge(window, Tenants.named(event.tenant()), Tenants::union);
+                    } else {
+                        buckets.computeIfAbsent(window, first -> new BitSet()).set(bucket);
+                    }
                 }
             }
         }
-        return touched;
+        buckets.forEach((window, some) ->
+                found.merge(window, Tenants.of(BucketSet.of(some.stream())).minus(apart), Tenants::union));
+        return found;
     }
 
     private static Routing neededOf(Routing routing, Set<Window> windows) {
@@ -126,43 +147,44 @@ public final class BackfillStep {
                 .toList());
     }
 
-    private void plan(Owned owned, Routing all, Set<String> deployed) {
-        Restaters.Span restater = standing.restaterOf(owned.window);
-        if (restater != null) {
-            restaters.putIfAbsent(restater.build(), restater);
-            bill(owned, new Part(owned.owner, restater.version(), restater.build()), null);
-            return;
+    /** Returns the tenants that have no head. */
+    private Tenants planHeads(Window window, String owner, Tenants tenants, List<Head> heads) {
+        Tenants left = tenants;
+        for (int i = heads.size() - 1; i >= 0 && left.any(); i--) {
+            Head head = heads.get(i);
+            Tenants own = head.target().holds(window) ? left.intersection(Tenants.named(head.tenant())) : Tenants.NONE;
+            if (own.any()) {
+                bill(new Billing(
+                        window,
+                        own,
+                        new Part(owner, head.version(), kept.computeIfAbsent(head.build(), first -> head)),
+                        null));
+                left = left.minus(own);
+            }
         }
-        Part biller = new Part(owned.owner, deployed.contains(owned.owner) ? owned.owner : baseOf(all, deployed), null);
-        GuardTerms guard = all.guardOf(owned.window.startS());
+        return left;
+    }
+
+    private void planOwner(Window window, String owner, Tenants tenants, Routing all, Set<String> deployed) {
+        Part biller = new Part(owner, deployed.contains(owner) ? owner : Recompute.baseOf(all, deployed), null);
+        GuardTerms guard = all.guardOf(window.startS());
         boolean guarded = guard != null
                 && guard.candidate().equals(biller.version)
-                && biller.version.equals(owned.owner)
+                && biller.version.equals(owner)
                 && deployed.contains(guard.base());
-        bill(owned, biller, guarded ? guard : null);
+        bill(new Billing(window, tenants, biller, guarded ? guard : null));
     }
 
-    private void bill(Owned owned, Part biller, @Nullable GuardTerms guard) {
-        billings.put(owned, new Billing(biller, guard));
-        rows.putIfAbsent(biller, new HashMap<>());
-        if (guard != null) {
-            rows.putIfAbsent(new Part(owned.owner, guard.base(), null), new HashMap<>());
-        }
-    }
-
-    /** The version that last held every bucket, unless the guard still watches it. */
-    public static String baseOf(Routing all, Set<String> deployed) {
-        Epoch whole = all.epochs().stream()
-                .filter(epoch -> epoch.owners().size() == 1)
-                .reduce((older, newer) -> newer)
-                .orElseThrow();
-        GuardTerms guard = whole.number() == all.newestNumber() ? whole.guard() : null;
-        return guard != null && deployed.contains(guard.base()) ? guard.base() : whole.owner(0);
+    private void bill(Billing billing) {
+        billings.add(billing);
+        billing.parts().forEach(part -> rows.putIfAbsent(part, new HashMap<>()));
     }
 
     /** That of its event, if it has just one. */
     int bucket() {
-        return touched.values().iterator().next().nextSetBit(0);
+        return touched.values().iterator().next().touchedBuckets().stream()
+                .min()
+                .orElseThrow();
     }
 
     List<Part> parts() {
@@ -170,19 +192,19 @@ public final class BackfillStep {
     }
 
     BackfillRun run(Part part, int partition, long attempt, long mostRowBytes) {
+        BucketSet computed = billings.stream()
+                .filter(billing -> billing.parts().contains(part))
+                .map(billing -> billing.tenants.touchedBuckets())
+                .reduce(BucketSet.NONE, BucketSet::union);
         Task task = new Task(Lane.owner(part.owner), partition, 0, attempt, null, events, computed);
-        long latestS = billings.keySet().stream()
-                .mapToLong(owned -> owned.window.startS())
-                .max()
-                .orElse(0);
-        return BackfillRun.of(
-                part.version, restaters.get(part.keptBuild), task, routing, blocks, latestS, settings, mostRowBytes);
+        long latestS = touched.keySet().stream().mapToLong(Window::startS).max().orElse(0);
+        return BackfillRun.of(part.version, part.head, task, routing, blocks, latestS, settings, mostRowBytes);
     }
 
     void add(Part part, Commit chunk) {
         // A patch may come between two parts, and the older build is the one that the ledger must judge. None ends a
         // kept build.
-        if (part.keptBuild == null) {
+        if (part.head == null) {
             builds.putIfAbsent(part.version, chunk.build());
         }
         chunk.blocks().forEach(block -> add(part, block));
@@ -210,21 +232,20 @@ public final class BackfillStep {
     /** Once every part has been added. */
     List<AdjustmentBlock> finish() {
         List<AdjustmentBlock> result = new ArrayList<>();
-        billings.forEach((owned, billing) -> {
-            List<AdjustmentBlock> made = adjustmentsOf(owned, billing);
+        for (Billing billing : billings) {
+            List<AdjustmentBlock> made = adjustmentsOf(billing);
             result.addAll(made);
-            result.addAll(dropped(owned, billing.biller.version, made));
-        });
+            result.addAll(dropped(billing, made));
+        }
         return result;
     }
 
     /** A recompute must also find the backfills that made no row. */
-    private List<AdjustmentBlock> dropped(Owned owned, String biller, List<AdjustmentBlock> made) {
+    private List<AdjustmentBlock> dropped(Billing billing, List<AdjustmentBlock> made) {
         BucketSet billed = BucketSet.of(made.stream().mapToInt(AdjustmentBlock::bucket));
-        BucketSet own = routing.at(owned.window.startS()).buckets(Lane.owner(owned.owner));
-        return Objects.requireNonNull(touched.get(owned.window)).stream()
-                .filter(bucket -> own.contains(bucket) && !billed.contains(bucket))
-                .mapToObj(bucket -> AdjustmentBlock.empty(owned.window, bucket, biller))
+        return billing.tenants.touchedBuckets().stream()
+                .filter(bucket -> !billed.contains(bucket))
+                .mapToObj(bucket -> AdjustmentBlock.empty(billing.window, bucket, billing.biller.version))
                 .toList();
     }
 
@@ -238,28 +259,30 @@ public final class BackfillStep {
         return Json.encode(new Breach(mismatch.guard().number(), newestEpoch, found));
     }
 
-    private List<AdjustmentBlock> adjustmentsOf(Owned owned, Billing billing) {
-        RowTable own = rowsOf(owned, billing.biller);
+    private List<AdjustmentBlock> adjustmentsOf(Billing billing) {
+        RowTable own = rowsOf(billing, billing.biller);
         GuardTerms guard = billing.guard;
         if (guard == null) {
-            return AdjustmentBlock.backfilled(owned.window, billing.biller.version, own.encode());
+            return AdjustmentBlock.backfilled(billing.window, billing.biller.version, own.encode());
         }
-        RowTable base = rowsOf(owned, new Part(owned.owner, guard.base(), null));
-        Mismatch compared = new Mismatch(owned.window, routing.at(owned.window.startS()), guard, own, base);
+        RowTable base = rowsOf(billing, billing.parts().get(1));
+        Mismatch compared = new Mismatch(billing.window, routing.at(billing.window.startS()), guard, own, base);
         if (compared.alone().forbidden() == 0) {
-            return AdjustmentBlock.backfilled(owned.window, billing.biller.version, own.encode());
+            return AdjustmentBlock.backfilled(billing.window, billing.biller.version, own.encode());
         }
         mismatches.add(compared);
         Predicate<String> exempt = guard.expectDiff()::contains;
         List<AdjustmentBlock> both =
-                new ArrayList<>(AdjustmentBlock.backfilled(owned.window, guard.base(), only(exempt.negate(), base)));
-        both.addAll(AdjustmentBlock.backfilled(owned.window, billing.biller.version, only(exempt, own)));
+                new ArrayList<>(AdjustmentBlock.backfilled(billing.window, guard.base(), only(exempt.negate(), base)));
+        both.addAll(AdjustmentBlock.backfilled(billing.window, billing.biller.version, only(exempt, own)));
         return both;
     }
 
-    private RowTable rowsOf(Owned owned, Part part) {
-        RowTable found = Objects.requireNonNull(rows.get(part)).get(owned.window);
-        return found == null ? new RowTable() : found;
+    private RowTable rowsOf(Billing billing, Part part) {
+        RowTable all = Objects.requireNonNull(rows.get(part)).get(billing.window);
+        RowTable own = new RowTable();
+        own.addAll(RowReader.rowsWhere(billing.tenants::holds, all == null ? Bytes.EMPTY : all.encode()));
+        return own;
     }
 
     private static Bytes only(Predicate<String> meters, RowTable all) {

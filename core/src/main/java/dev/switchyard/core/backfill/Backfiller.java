@@ -3,7 +3,6 @@ package dev.switchyard.core.backfill;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.BackfillCursor;
-import dev.switchyard.core.adjustment.BackfillStanding;
 import dev.switchyard.core.adjustment.BackfillTrack;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.Dictionary;
@@ -12,6 +11,8 @@ import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.partition.PartitionState;
+import dev.switchyard.core.revision.BackfillStanding;
+import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
@@ -287,7 +288,7 @@ public final class Backfiller {
 
     private AdjustmentSlice.Basis basis(Share share, BackfillTrack track, Map<String, String> builds) {
         return new AdjustmentSlice.Basis(
-                partition, share.from, share.through, share.range, standing.restatements(), builds, track);
+                partition, share.from, share.through, share.range, Head.newestNumber(standing.heads()), builds, track);
     }
 
     private void offer(BackfillStep step, Share share) {
@@ -338,7 +339,7 @@ public final class Backfiller {
                 slice,
                 answer -> {
                     standing = answer;
-                    if (!slice.basis().follows(answer)) {
+                    if (!answer.takes(slice.basis())) {
                         goOn(turn);
                     } else if (slices.hasNext()) {
                         offer(turn, slices);

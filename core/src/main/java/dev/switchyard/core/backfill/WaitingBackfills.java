@@ -1,13 +1,16 @@
 package dev.switchyard.core.backfill;
 
 import dev.switchyard.core.adjustment.BackfillCursor;
-import dev.switchyard.core.adjustment.LostCorrection;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.partition.PartitionEntry;
+import dev.switchyard.core.revision.Cells;
+import dev.switchyard.core.revision.Flaw;
+import dev.switchyard.core.revision.Tenants;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Settings;
 import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -81,7 +84,11 @@ public record WaitingBackfills(long serial, BucketSet buckets, long fromS, long 
     }
 
     /** As a cluster that is restored without them has it. */
-    public LostCorrection lost() {
-        return new LostCorrection(LostCorrection.Cause.BACKFILLS, fromS, untilS, buckets, 0, true);
+    public Flaw flaw(Settings settings) {
+        return new Flaw(
+                Flaw.Cause.BACKFILLS,
+                Cells.overlapping(fromS, untilS, settings.windowsS(), Tenants.of(buckets)),
+                true,
+                null);
     }
 }

@@ -3,10 +3,10 @@ package dev.switchyard.core.backup;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
-import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.protocol.Bytes;
@@ -72,9 +72,8 @@ public sealed interface BackupRecord {
         /** What a cluster that is restored from it starts with. */
         public Unfinished inherited() {
             return new Unfinished(
-                    unfinished.spans(),
-                    unfinished.stale(),
-                    Stream.concat(unfinished.lost().stream(), waiting.stream().map(WaitingBackfills::lost))
+                    unfinished.orders(),
+                    Stream.concat(unfinished.flaws().stream(), waiting.stream().map(each -> each.flaw(settings)))
                             .toList());
         }
 

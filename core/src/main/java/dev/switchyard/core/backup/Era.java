@@ -1,16 +1,18 @@
 package dev.switchyard.core.backup;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.ledger.reply.Sealing;
+import dev.switchyard.core.revision.Cut;
+import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,21 +40,17 @@ public record Era(
      * With the routing, this decides how an invoice reads the incomplete windows that the cluster sealed.
      *
      * @param inheritedPosition the last adjustment that a restore had brought it
-     * @param olderRestaters what it restated under release 0.3. They decide only which backfills wait after a restore.
+     * @param heads its own, oldest first
      */
     public record Corrections(
             long inheritedPosition,
-            List<Restaters.Span> restaters,
-
-            @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-            List<Restaters.Span> olderRestaters) {
+            @JsonProperty("restaters") List<Head> heads) {
         public Corrections {
-            restaters = List.copyOf(restaters);
-            olderRestaters = List.copyOf(olderRestaters);
+            heads = List.copyOf(heads);
         }
 
-        public Corrections(long inheritedPosition, List<Restaters.Span> restaters) {
-            this(inheritedPosition, restaters, List.of());
+        public static Corrections of(Cut cut) {
+            return new Corrections(cut.inheritedPosition(), cut.ownHeads());
         }
     }
 
@@ -85,6 +83,10 @@ public record Era(
     public Era until(long latestS) {
         return new Era(
                 Math.min(timeS, latestS), routing, committedS, holds, completeFromS, clusterId, foundedS, corrections);
+    }
+
+    public Stream<Head> heads() {
+        return corrections == null ? Stream.empty() : corrections.heads.stream();
     }
 
     public boolean hadSealed(Window window, Settings settings) {

@@ -2,6 +2,7 @@ package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.backup.RestoreSlice;
+import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.protocol.Bytes;
@@ -27,7 +28,8 @@ public record LedgerEntry(
         List<Cursors.Cursor> root,
         List<Window> expire,
         @Nullable RestoreSlice restore,
-        List<AdjustmentSlice> adjustments) {
+        List<AdjustmentSlice> adjustments,
+        List<Revise> revisions) {
     private static final int FORMAT = 1;
 
     /** Adds the parts of a sharded ledger at the end. */
@@ -39,7 +41,10 @@ public record LedgerEntry(
     /** Its commits may count their events. */
     private static final int COUNTS_FORMAT = 4;
 
-    /** Without adjustments. */
+    /** Adds the steps of corrections at the end. */
+    private static final int REVISIONS_FORMAT = 5;
+
+    /** Without backfills or corrections. */
     public LedgerEntry(
             long id,
             @Nullable Advance advance,
@@ -48,7 +53,7 @@ public record LedgerEntry(
             List<Cursors.Cursor> root,
             List<Window> expire,
             @Nullable RestoreSlice restore) {
-        this(id, advance, commits, reports, root, expire, restore, List.of());
+        this(id, advance, commits, reports, root, expire, restore, List.of(), List.of());
     }
 
     boolean movesCursors() {
@@ -57,11 +62,13 @@ public record LedgerEntry(
 
     public Bytes encode() {
         Encoder out = new Encoder(64 + commits.stream().mapToInt(Commit::bytes).sum());
-        int format = commits.stream().anyMatch(commit -> !commit.counts().isEmpty())
-                ? COUNTS_FORMAT
-                : !adjustments.isEmpty()
-                        ? ADJUSTMENTS_FORMAT
-                        : reports.isEmpty() && root.isEmpty() ? FORMAT : SHARDED_FORMAT;
+        int format = !revisions.isEmpty()
+                ? REVISIONS_FORMAT
+                : commits.stream().anyMatch(commit -> !commit.counts().isEmpty())
+                        ? COUNTS_FORMAT
+                        : !adjustments.isEmpty()
+                                ? ADJUSTMENTS_FORMAT
+                                : reports.isEmpty() && root.isEmpty() ? FORMAT : SHARDED_FORMAT;
         out.putByte(format).putFixed(id).putBoolean(advance != null);
         if (advance != null) {
             advance.write(out);
@@ -78,11 +85,14 @@ public record LedgerEntry(
         if (format >= ADJUSTMENTS_FORMAT) {
             out.putList(adjustments, slice -> slice.write(out));
         }
+        if (format >= REVISIONS_FORMAT) {
+            out.putList(revisions, out::putJson);
+        }
         return out.bytes();
     }
 
     public static LedgerEntry decode(Bytes bytes) {
-        int format = Math.max(FORMAT, Math.min(COUNTS_FORMAT, new Decoder(bytes).getByte()));
+        int format = Math.max(FORMAT, Math.min(REVISIONS_FORMAT, new Decoder(bytes).getByte()));
         boolean sharded = format >= SHARDED_FORMAT;
         Decoder in = new Decoder(bytes).expectFormat(format, "a ledger entry");
         long id = in.getFixed();
@@ -94,6 +104,8 @@ public record LedgerEntry(
         List<Cursors.Cursor> root = sharded ? in.getList(Cursors.Cursor::read) : List.of();
         List<AdjustmentSlice> adjustments =
                 format >= ADJUSTMENTS_FORMAT ? in.getList(AdjustmentSlice::read) : List.of();
-        return new LedgerEntry(id, advance, commits, reports, root, expire, restore, adjustments);
+        List<Revise> revisions =
+                format >= REVISIONS_FORMAT ? in.getList(step -> step.getJson(Revise.class)) : List.of();
+        return new LedgerEntry(id, advance, commits, reports, root, expire, restore, adjustments, revisions);
     }
 }

@@ -136,7 +136,15 @@ public final class LedgerLeader {
         inFlight.put(id, new Sent(nowMs, requests));
         Offer all = Offer.join(requests.stream().map(Request::offer).toList());
         LedgerEntry entry = new LedgerEntry(
-                id, advance, all.commits(), all.reports(), root, expire, all.slice(), all.adjustments());
+                id,
+                advance,
+                all.commits(),
+                all.reports(),
+                root,
+                expire,
+                all.slice(),
+                all.adjustments(),
+                all.revisions());
         log.append(entry.encode(), () -> doubt(id));
         root = List.of();
         expire = List.of();

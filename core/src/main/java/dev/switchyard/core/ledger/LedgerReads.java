@@ -1,9 +1,7 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.adjustment.AdjustmentView;
-import dev.switchyard.core.adjustment.InvoiceStanding;
-import dev.switchyard.core.adjustment.StaleBackfills;
-import dev.switchyard.core.adjustment.Unfinished;
+import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.control.cluster.Retention;
@@ -17,6 +15,16 @@ import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.ledger.reply.WindowScan;
 import dev.switchyard.core.ledger.table.RowSpace;
+import dev.switchyard.core.revision.BackfillStanding;
+import dev.switchyard.core.revision.Cut;
+import dev.switchyard.core.revision.Flaw;
+import dev.switchyard.core.revision.Head;
+import dev.switchyard.core.revision.InvoiceStanding;
+import dev.switchyard.core.revision.Order;
+import dev.switchyard.core.revision.RevisionBook;
+import dev.switchyard.core.revision.Tenants;
+import dev.switchyard.core.revision.Unfinished;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Bytes;
@@ -26,9 +34,12 @@ import dev.switchyard.protocol.WindowRun;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The questions that the ledger answers. Use it on the ledger's thread, before the next entry is applied. */
@@ -49,6 +60,7 @@ public final class LedgerReads {
     private final Shadows shadows;
     private final ShardReportMerger rootDesk;
     private final Guarding guarding;
+    private final RevisionBook revisions;
     private final long ignoredCommits;
     private final long refusedCommits;
     private final RowSpace space;
@@ -62,6 +74,7 @@ public final class LedgerReads {
             Shadows shadows,
             ShardReportMerger rootDesk,
             Guarding guarding,
+            RevisionBook revisions,
             long ignoredCommits,
             long refusedCommits,
             RowSpace space) {
@@ -73,6 +86,7 @@ public final class LedgerReads {
         this.shadows = shadows;
         this.rootDesk = rootDesk;
         this.guarding = guarding;
+        this.revisions = revisions;
         this.ignoredCommits = ignoredCommits;
         this.refusedCommits = refusedCommits;
         this.space = space;
@@ -98,7 +112,29 @@ public final class LedgerReads {
      * @param traced false if the ticks of its amendments may be left out; they are most of a month's read
      */
     public Supplier<WindowScan> windowLater(Window window, Selection rows, boolean traced) {
-        return book.read(window, rows, traced);
+        Supplier<WindowScan> read = book.read(window, rows, traced);
+        if (!mayLackAdditions(window, rows)) {
+            return read;
+        }
+        return () -> {
+            WindowScan scan = read.get();
+            return new WindowScan(scan.head().lackingAdditions(), scan.blocks());
+        };
+    }
+
+    /** The other flaws are of adjustments, which a window's own rows do not hold. */
+    private boolean mayLackAdditions(Window window, Selection rows) {
+        for (Flaw flaw : revisions.unfinished().flaws()) {
+            Tenants flawed =
+                    flaw.cause() == Flaw.Cause.LATE_ADDITION ? flaw.cells().at(window) : Tenants.NONE;
+            if (flawed.any()
+                    && flawed.intersection(Tenants.named(rows.tenant()))
+                            .intersection(Tenants.of(Objects.requireNonNullElse(rows.buckets(), BucketSet.ALL)))
+                            .any()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**
@@ -143,12 +179,44 @@ public final class LedgerReads {
     }
 
     public AdjustmentView adjustments() {
-        return archive.adjustments.view().through(restoration.isAwaited() ? 0 : Long.MAX_VALUE);
+        return revisions.adjustments().through(restoration.isAwaited() ? 0 : Long.MAX_VALUE);
     }
 
     public InvoiceStanding invoiceStanding(InvoiceStanding.Query query) {
+        return new Unfinished(dueOrders(), revisions.unfinished().flaws())
+                .standingOf(query, adjustments().newest(), query.runs().stream().allMatch(this::isSealed));
+    }
+
+    private List<Order> dueOrders() {
+        return revisions.unfinished().orders().stream()
+                .filter(order -> order.isDue(this::isSealed))
+                .toList();
+    }
+
+    public BackfillStanding backfillStanding(int partition) {
+        return new BackfillStanding(adjustments().cursor(partition), heads());
+    }
+
+    private List<Head> heads() {
+        return Stream.concat(
+                        restoration.eras().stream().flatMap(Era::heads).map(Head::afterRestore),
+                        revisions.heads().stream())
+                .toList();
+    }
+
+    public Cut corrections() {
         AdjustmentView view = adjustments();
-        return query.answer(view.newest(), query.runs().stream().allMatch(this::isSealed), Unfinished.in(view.store()));
+        return new Cut(
+                view.newest(),
+                IntStream.range(0, logs()).mapToObj(view::cursor).toList(),
+                heads(),
+                revisions.unfinished(),
+                dueOrders(),
+                revisions.drafts(),
+                revisions.endedDrafts(),
+                leastBuilds(),
+                epoch(),
+                restoration.inheritedPosition());
     }
 
     /** It looks at only those windows that are overdue or recent. */
@@ -162,18 +230,9 @@ public final class LedgerReads {
                                 .allMatch(this::isSealed));
     }
 
-    /** The adjustments up to it came from a backup. */
-    public long inheritedPosition() {
-        return restoration.inheritedPosition();
-    }
-
     /** See {@link Restoration#isForeign}. */
     public boolean isForeign(long position, long newest) {
         return restoration.isForeign(position, newest);
-    }
-
-    public List<StaleBackfills.Stale> staleBackfills() {
-        return new StaleBackfills(adjustments().store()).all();
     }
 
     /** The newest that it has. */
@@ -284,8 +343,8 @@ public final class LedgerReads {
                 lanes,
                 recent,
                 shadows.comparisons(),
-                guarding.sealing().withBackfill(archive.adjustments.finding()),
-                Unfinished.in(adjustments().store()).toMend(),
+                guarding.sealing().withBackfill(revisions.finding()),
+                revisions.unfinished().toMend(),
                 vitals.ignoredCommits(),
                 vitals.refusedCommits(),
                 vitals.memory());

@@ -1,15 +1,9 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.Log;
-import dev.switchyard.core.adjustment.AdjustmentSlice;
-import dev.switchyard.core.adjustment.AdjustmentView;
-import dev.switchyard.core.adjustment.InheritedRestaters;
-import dev.switchyard.core.adjustment.LateAdditions;
-import dev.switchyard.core.adjustment.OlderRestaters;
-import dev.switchyard.core.adjustment.RestateRuns;
-import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
+import dev.switchyard.core.revision.RevisionBook;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.RowCheck;
 import dev.switchyard.core.timeline.Advance;
@@ -18,11 +12,11 @@ import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
-import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
@@ -61,6 +55,7 @@ public final class LedgerState {
     private final Shadows shadows;
     private final Guarding guarding;
     private final ShardReportMerger rootDesk;
+    private final RevisionBook revisions;
     private final Consumer<String> alarm;
     private @Nullable LedgerLeader leader;
     private long ignoredCommits;
@@ -90,6 +85,11 @@ public final class LedgerState {
         shadows = new Shadows(settings, progress.isRoot(), space);
         guarding = new Guarding(settings, progress, space, book);
         rootDesk = new ShardReportMerger(progress, book, shadows, archive, guarding);
+        revisions = new RevisionBook(
+                settings,
+                sealed.adjustments(),
+                new RevisionBook.Ledger(
+                        progress::timeS, progress::routing, restoration::leastPosition, guarding::leastBuilds));
     }
 
     /** Rows go to files to stay within it. If even their indexes pass it, {@link Cursors#toFeed} holds workers back. Replicas need not agree on it. */
@@ -136,33 +136,15 @@ public final class LedgerState {
         entry.expire().forEach(book::expireBefore);
         // A backup's adjustments come first, so others wait, and are offered again.
         if (!restoration.isAwaited()) {
-            entry.adjustments().stream()
-                    .filter(slice -> !Build.isAnyOlder(slice.basis().builds(), guarding.leastBuilds()))
-                    .filter(slice -> !(progress.routing().closed() && RestateRuns.beginsAnOperators(slice)))
-                    .forEach(this::take);
+            entry.adjustments().forEach(revisions::take);
+            entry.revisions().forEach(revisions::take);
         }
         if (entry.restore() != null) {
-            restoration.take(entry.restore(), archive);
-            inheritRestaters();
+            restoration.take(entry.restore(), archive, revisions);
         }
         space.maintain();
         if (leader != null) {
             leader.applied(entry.id());
-        }
-    }
-
-    private void inheritRestaters() {
-        if (!isShard()) {
-            new InheritedRestaters(archive.adjustments.view().store()).takeFrom(restoration.eras());
-        }
-    }
-
-    private void take(AdjustmentSlice slice) {
-        AdjustmentView before = archive.adjustments.view();
-        archive.adjustments.take(slice, timeS(), restoration.leastPosition());
-        if (OlderRestaters.isOlder(slice)) {
-            new OlderRestaters(before.store())
-                    .convertAfter(before.newest(), archive.adjustments.view(), progress.routing(), settings);
         }
     }
 
@@ -171,19 +153,15 @@ public final class LedgerState {
             if (epoch.number() > epoch()) {
                 progress.addEpoch(epoch);
                 guarding.addEpoch(epoch);
-                AdjustmentView adjustments = archive.adjustments.view();
-                new StaleBackfills(adjustments.store()).note(epoch, adjustments, progress.routing(), settings);
+                revisions.addEpoch(epoch);
                 noteDoubt(epoch.order());
-                if (epoch.closed()) {
-                    // The last backup would lack whatever they record, so none begins either.
-                    new RestateRuns(adjustments.store()).endOperators();
-                }
             }
         }
         for (long tickS : advance.ticksS()) {
             if (tickS > timeS()) {
                 progress.tick(tickS, shadows);
                 guarding.tick(tickS);
+                revisions.tick();
             }
         }
     }
@@ -192,18 +170,14 @@ public final class LedgerState {
         if (order != null && order.kind() == LedgerOrder.Kind.DOUBT && !isShard()) {
             long sinceS = Objects.requireNonNull(order.replayAfterS());
             long sealedS = Math.max(progress.firstTickS(), archive.sealingTimes.sealedByS(sinceS));
-            lateAdditions().doubt(order, sealedS, progress.sealedThroughS());
+            revisions.doubt(order, sealedS, progress.sealedThroughS());
         }
     }
 
     private void noteRecomputed(LedgerOrder replace) {
         if (!isShard()) {
-            lateAdditions().recomputed(replace);
+            revisions.recomputed(replace);
         }
-    }
-
-    private LateAdditions lateAdditions() {
-        return new LateAdditions(archive.adjustments.view(), progress.routing(), settings);
     }
 
     private void take(Chunk whole) {
@@ -352,6 +326,7 @@ public final class LedgerState {
                 shadows,
                 rootDesk,
                 guarding,
+                revisions,
                 ignoredCommits,
                 refusedCommits,
                 space);
@@ -386,9 +361,10 @@ public final class LedgerState {
         writeWithoutRows(frames);
     }
 
-    /** As {@link #write}, but the same on all replicas, wherever each keeps its rows. It holds them all in memory. */
+    /** As {@link #write} with the corrections, but the same on all replicas, wherever each keeps its rows. It holds them all in memory. */
     public void describe(Consumer<Bytes> frames) {
         space.withRowsInline(() -> writeWithoutRows(frames));
+        frames.accept(Json.encode(reads().corrections()));
     }
 
     private void writeWithoutRows(Consumer<Bytes> frames) {
@@ -432,10 +408,7 @@ public final class LedgerState {
             book.redoFrom(version, tickS);
         });
         space.discardUntaken();
-        AdjustmentView adjustments = archive.adjustments.view();
-        new OlderRestaters(adjustments.store())
-                .convertOnce(adjustments, restoration.inheritedPosition(), progress.routing(), settings);
-        inheritRestaters(); // Release 0.4 restored without them.
+        revisions.convert();
     }
 
     private int format() {

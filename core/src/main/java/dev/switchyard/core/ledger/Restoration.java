@@ -11,7 +11,7 @@ import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.backup.UnrecordedHolds;
 import dev.switchyard.core.ledger.reply.Origin;
-import dev.switchyard.core.ledger.reply.Sealing;
+import dev.switchyard.core.revision.RevisionBook;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
@@ -134,7 +134,7 @@ final class Restoration {
         return !isAwaited() && (position > Math.max(newest, leastPosition()) || (belowOwn && !wanted));
     }
 
-    void take(RestoreSlice slice, SealedHistory archive) {
+    void take(RestoreSlice slice, SealedHistory archive, RevisionBook revisions) {
         refusal = objection(slice);
         if (refusal != null) {
             return;
@@ -147,7 +147,7 @@ final class Restoration {
         }
         if (slice.backup().equals(backup) && slice.offset() == parser.offset() && !parser.hasEnded()) {
             try {
-                parser.feed(slice.bytes(), record -> store(record, slice, archive));
+                parser.feed(slice.bytes(), record -> store(record, slice, archive, revisions));
             } catch (MalformedException e) {
                 refusal = e.getMessage();
             }
@@ -169,7 +169,7 @@ final class Restoration {
     }
 
     /** Of a backup from after a jump of the clocks, only what real time had sealed by this cluster's founding is taken. */
-    private void store(BackupRecord record, RestoreSlice slice, SealedHistory archive) {
+    private void store(BackupRecord record, RestoreSlice slice, SealedHistory archive, RevisionBook revisions) {
         noteEvents(record);
         if (record instanceof Start start) {
             check(start, slice.clocksJumped());
@@ -189,7 +189,7 @@ final class Restoration {
             archive.put(sealed, own);
         } else if (record instanceof BackupRecord.Adjusted adjusted
                 && !progress.group().isLedgerShard()) {
-            archive.adjustments.put(adjusted.block());
+            revisions.restore(adjusted.block());
         } else if (record instanceof End end) {
             if (nothingLost && end.leavesLate() && slice.isDated() && !slice.dropLate()) {
                 throw new MalformedException("--nothing-lost cannot be true: the old cluster's late list had unbilled"
@@ -200,7 +200,7 @@ final class Restoration {
                             archive.dropBefore(new Window(sizeS, Math.min(startS, firstUnsealedS(sizeS)))));
             Start start = parser.start();
             if (start != null && !progress.group().isLedgerShard()) {
-                start.inherited().restoreTo(archive.adjustments.view().store());
+                revisions.restore(start.inherited());
             }
             if (nothingLost && start != null && Boolean.TRUE.equals(start.closed())) {
                 // Closing falls inside a window with rows, and only identities tell its held events from its counted
@@ -245,7 +245,7 @@ final class Restoration {
         LedgerOrder order = epoch.order();
         return order != null
                 && order.kind() == LedgerOrder.Kind.REPLACE
-                && !Sealing.covers(order.sealedS(), window, routing, settings);
+                && !order.foundSealed(window, routing, settings);
     }
 
     /** An event with a later time has not counted in any earlier cluster, or its identity is here. */

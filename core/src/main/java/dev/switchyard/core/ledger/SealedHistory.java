@@ -1,6 +1,5 @@
 package dev.switchyard.core.ledger;
 
-import dev.switchyard.core.adjustment.AdjustmentBook;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.ledger.reply.Origin;
@@ -23,11 +22,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The sealed windows that retention has kept, and their adjustments. The ledger's thread changes it, and any thread may read it. */
+/** The sealed windows that retention has kept. The ledger's thread changes it, and any thread may read it. */
 final class SealedHistory {
     private static final int PAGE_WINDOWS = 256;
 
-    final AdjustmentBook adjustments;
     /** Only for the ledger's thread. */
     final SealingTimes sealingTimes = new SealingTimes();
 
@@ -38,7 +36,6 @@ final class SealedHistory {
 
     SealedHistory(SealedStore store) {
         this.store = store;
-        adjustments = new AdjustmentBook(store.adjustments());
     }
 
     /** @param blocks those of the record's that belong here */

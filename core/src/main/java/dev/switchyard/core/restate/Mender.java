@@ -1,15 +1,21 @@
 package dev.switchyard.core.restate;
 
-import dev.switchyard.core.adjustment.Cut;
-import dev.switchyard.core.adjustment.StaleBackfills;
+import dev.switchyard.core.revision.Cut;
+import dev.switchyard.core.revision.Order;
+import dev.switchyard.core.revision.Recompute;
+import dev.switchyard.core.revision.Revise;
+import dev.switchyard.core.revision.Tenants;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 
-/** Restates each window with {@link StaleBackfills} once it has sealed. Two nodes may do so at once, which only wastes work. */
+/** Carries out each recomputed window's {@link Order} once it has sealed. Two nodes may do so at once, which only wastes work. */
 public final class Mender {
     private static final long REST_MS = 10_000;
 
@@ -36,7 +42,7 @@ public final class Mender {
     public Optional<List<String>> mendAll(LongSupplier nowMs) {
         try {
             if (!hasKeptOlderBuilds) {
-                new KeptBuilds(node).keepThoseOfOlderReleases();
+                keepOlderBuilds();
                 hasKeptOlderBuilds = true;
             }
             List<String> failures = mend(node.cut());
@@ -48,18 +54,48 @@ public final class Mender {
     }
 
     private List<String> mend(Cut cut) {
-        List<StaleBackfills.Stale> waiting = cut.unfinished().toMend();
-        mendedEpoch = waiting.isEmpty() ? cut.epoch() : 0;
+        mendedEpoch = cut.unfinished().toMend().isEmpty() ? cut.epoch() : 0;
         List<String> failures = new ArrayList<>();
-        for (StaleBackfills.Stale stale :
-                waiting.stream().filter(cut.due()::contains).toList()) {
+        for (Order order : cut.due().stream().filter(Order::needsMending).toList()) {
+            Window window = order.target().span();
             try {
-                Restatement.mend(node, stale);
+                mend(order, cut);
             } catch (RuntimeException e) {
-                failures.add(stale.window() + ": " + e.getMessage());
-                node.offer(stale.mendFailed());
+                // Unless an operator or another node has done it meanwhile.
+                if (node.revise(new Revise.MendFailed(window)).due().contains(order.in(Order.State.OPEN))) {
+                    failures.add(window + ": " + e.getMessage());
+                }
             }
         }
         return failures;
+    }
+
+    private void mend(Order order, Cut cut) {
+        Window window = order.target().span();
+        Tenants tenants = order.cells().tenants();
+        Map<String, Build> deployed = node.builds();
+        List<Recount> recounts = new ArrayList<>();
+        for (Recompute.Share share : order.menders(deployed, node.timeline().routing())) {
+            Build build = deployed.get(share.version());
+            if (build == null) {
+                throw Obstacle.refused(share.version() + " is retired");
+            }
+            recounts.add(new Recount(
+                    node,
+                    List.of(window.sizeS()),
+                    share.version(),
+                    build,
+                    true,
+                    row -> tenants.holds(row) && share.meters().test(row.meter())));
+        }
+        recounts.forEach(recount -> recount.requirePossible(window, cut));
+        new Reconciler(node, order.cells(), recounts, null).run();
+    }
+
+    /** Releases up to 0.4 kept none for their heads. One that is gone is refused, and its backfills then wait for an operator. */
+    private void keepOlderBuilds() {
+        node.cut().ownHeads().stream()
+                .filter(head -> !node.keptBuilds().containsKey(head.build()))
+                .forEach(head -> node.keepBuild(head.version(), head.build()));
     }
 }

@@ -2,11 +2,11 @@ package dev.switchyard.core.restate;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
-import dev.switchyard.core.adjustment.Cut;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
+import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.rows.RowDifference;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowShare;
@@ -28,12 +28,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.TreeSet;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds how some sealed windows, computed again by one build, differ from their adjusted totals. Rows and adjustments from a
@@ -45,13 +44,19 @@ final class Recount {
     /** Some rows of the windows within {@code span}, which is itself none. */
     record Piece(Window span, BucketSet buckets, RowShare rows) {}
 
+    /**
+     * @param cutMeters the distinct meters that differ, and are left out since the piece has only some of their members
+     * @param members by window, how many it now has, if the piece is a part of one distinct meter
+     */
+    record Found(List<AdjustmentBlock> blocks, Set<Long> cutMeters, Map<Window, Long> members) {}
+
     private final RestateHost node;
     private final Settings settings;
     private final List<Long> sizesS;
-    private final String version;
-    private final Build build;
+    final String version;
+    final Build build;
     private final boolean onlyBackfills;
-    private final Predicate<String> meters;
+    private final Predicate<RowReader> included;
     private final Map<Window, Origin> origins = new HashMap<>();
     private final Set<Window> restored = new HashSet<>();
     private final Set<Window> incomplete = new HashSet<>();
@@ -59,11 +64,18 @@ final class Recount {
     private final Set<Window> expired = new HashSet<>();
 
     /**
-     * @param mended if set, only the backfills of these meters are computed again. The windows' own rows are taken as they are.
+     * @param onlyBackfills whether the windows' own rows are taken as they are
+     * @param included the rows that it may change
      */
-    Recount(RestateHost node, List<Long> sizesS, String version, Build build, @Nullable Predicate<String> mended) {
-        onlyBackfills = mended != null;
-        meters = mended == null ? meter -> true : mended;
+    Recount(
+            RestateHost node,
+            List<Long> sizesS,
+            String version,
+            Build build,
+            boolean onlyBackfills,
+            Predicate<RowReader> included) {
+        this.onlyBackfills = onlyBackfills;
+        this.included = included;
         this.sizesS = sizesS;
         this.node = node;
         this.version = version;
@@ -71,7 +83,9 @@ final class Recount {
         settings = node.settings();
     }
 
-    void requireSealed(Window span) {
+    /** Refuses unless the logs hold the events of the span, and its windows have sealed. */
+    void requirePossible(Window span, Cut cut) {
+        node.requireLogsFrom(cut.cursors().size(), span.startS());
         for (long sizeS : sizesS) {
             sealedRows(within(span, sizeS).toList(), Selection.NONE, RowShare.ALL);
         }
@@ -150,15 +164,11 @@ final class Recount {
                 window -> new Window(sizeS, window.endS()));
     }
 
-    /**
-     * Throws {@link RestateHost.TooLarge} if the piece does not fit.
-     *
-     * @param cutMeters hears of each differing member that is left out, since its meter's other members are not all here
-     */
-    List<AdjustmentBlock> differences(Piece piece, Cut cut, Consumer<RowReader> cutMeters) {
+    /** Throws {@link RestateHost.TooLarge} if the piece does not fit. */
+    Found differences(Piece piece, Cut cut) {
         Map<Window, List<AdjustmentBlock>> earlier = adjustmentsOf(piece, 0, cut.newest());
         WindowTables again = computeAgain(piece, cut);
-        List<AdjustmentBlock> found = new ArrayList<>();
+        Found found = new Found(new ArrayList<>(), new TreeSet<>(), new HashMap<>());
         long bytes = 0;
         for (long sizeS : sizesS) {
             List<Window> windows = within(piece.span, sizeS).toList();
@@ -180,11 +190,14 @@ final class Recount {
                         blocks,
                         cut.inheritedPosition(),
                         again.of(window));
-                Bytes changed =
-                        RowReader.rowsWhere(row -> meters.test(row.meter()), RowDifference.between(adjusted, wanted));
-                changed = piece.rows.cutsMeters() ? withoutMembers(changed, cutMeters) : changed;
+                Bytes changed = RowReader.rowsWhere(included, RowDifference.between(adjusted, wanted));
+                if (piece.rows.cutsMeters() && piece.rows.distinctMeters() == null) {
+                    changed = withoutMembers(changed, found.cutMeters);
+                } else if (piece.rows.cutsMeters()) {
+                    found.members.put(window, countMembers(wanted));
+                }
                 for (AdjustmentBlock block : AdjustmentBlock.restated(window, version, changed, wanted)) {
-                    found.add(block);
+                    found.blocks.add(block);
                     bytes += block.bytes();
                 }
                 if (bytes > node.limits().pieceBytes()) {
@@ -266,10 +279,18 @@ final class Recount {
         return table;
     }
 
-    private static Bytes withoutMembers(Bytes rows, Consumer<RowReader> members) {
+    private static long countMembers(RowTable ofOneMeter) {
+        long count = 0;
+        for (RowReader row = new RowReader(ofOneMeter.encode()); row.next(); ) {
+            count += Long.signum(row.count() - row.withoutValue());
+        }
+        return count;
+    }
+
+    private static Bytes withoutMembers(Bytes rows, Set<Long> meters) {
         for (RowReader row = new RowReader(rows); row.next(); ) {
             if (row.aggregate() == Aggregate.DISTINCT) {
-                members.accept(row);
+                meters.add(RowShare.meterOf(row));
             }
         }
         return RowReader.rowsWhere(row -> row.aggregate() != Aggregate.DISTINCT, rows);

@@ -1,12 +1,11 @@
 package dev.switchyard.core.restate;
 
-import dev.switchyard.core.adjustment.RestatedSpan;
-import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.revision.Head;
+import dev.switchyard.core.revision.Target;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
-import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -15,7 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which windows a restatement takes. A period's total comes from its largest, so it lacks one that covers only part of those. */
-public final class RestateBounds {
+final class RestateBounds {
     private RestateBounds() {}
 
     /** The windows that lie partly in the span, smallest first. */
@@ -60,9 +59,9 @@ public final class RestateBounds {
     }
 
     /** Or one backfill would be billed by one build in a small window, and by another in the large one around it. */
-    static void requireWholeRestatedWindows(Window span, List<Restaters.Span> restaters, Settings settings) {
+    static void requireWholeRestatedWindows(Window span, List<Target> restated, Settings settings) {
         Window wider = cutBy(span, settings).stream()
-                .filter(cut -> Restaters.lastOf(cut, restaters).isPresent())
+                .filter(cut -> restated.stream().anyMatch(each -> each.holds(cut)))
                 .reduce(span, RestateBounds::covering);
         if (!wider.equals(span)) {
             throw Obstacle.refused(
@@ -72,7 +71,7 @@ public final class RestateBounds {
     }
 
     private static String options(long fromS, long untilS) {
-        return "--from " + Instant.ofEpochSecond(fromS) + " --to " + Instant.ofEpochSecond(untilS);
+        return new Target(fromS, untilS, null).options();
     }
 
     private static Window covering(Window one, Window other) {
@@ -81,11 +80,12 @@ public final class RestateBounds {
     }
 
     /** Whether a recompute has given all of the window to that build, so that only its sealed parts need restating. */
-    static boolean isRecomputedBy(
-            Window window, String version, String build, List<Restaters.Span> earlier, Recomputes known) {
-        boolean restatedOtherwise = Restaters.lastOf(window, earlier)
-                .filter(last -> !last.build().equals(build))
-                .isPresent();
+    static boolean isRecomputedBy(Target cut, String version, String build, List<Head> heads, Recomputes known) {
+        Window window = cut.span();
+        boolean restatedOtherwise = heads.stream()
+                .map(head -> new Target(cut.fromS(), cut.untilS(), cut.tenant() == null ? head.tenant() : cut.tenant()))
+                .flatMap(cells -> Head.of(cells, heads).stream())
+                .anyMatch(head -> !head.build().equals(build));
         Set<String> owners =
                 known.timeline().routing().at(window.startS()).owners().keySet();
         LedgerOrder last = known.lastOrder(version);
@@ -100,41 +100,16 @@ public final class RestateBounds {
                 && last.atS() < known.settings().sealsAtS(window);
     }
 
-    /**
-     * Abandoning must free something that it overlaps, and must not give up what the cluster has yet to try.
-     *
-     * @param awaited the unsealed windows whose backfills are stale
-     */
-    public static void requireAbandonable(Window span, List<RestatedSpan> restated, List<Window> awaited) {
-        for (Window window : awaited) {
-            if (holds(span, window)) {
-                throw Obstacle.refused(window
-                        + " is not sealed yet, and a recompute will put its backfills right; end the span before it");
-            }
-        }
-        List<RestatedSpan> met = restated.stream()
-                .filter(each -> !each.finished() && each.fromS() < span.endS() && span.startS() < each.untilS())
-                .toList();
-        if (!met.isEmpty()
-                && met.stream().allMatch(each -> each.fromS() < span.startS() || each.untilS() > span.endS())) {
-            throw Obstacle.refused("only a whole span can be abandoned: "
-                    + RestatedSpan.unfinished(met.get(0).fromS(), met.get(0).untilS()));
-        }
-    }
-
-    private static boolean holds(Window span, Window window) {
-        return span.startS() <= window.startS() && window.endS() <= span.endS();
-    }
-
     /** The span, with each window that it cuts and whose rest that build has restated, as far as that is possible. */
     static Window widened(
-            Window span, String build, List<Restaters.Span> earlier, Settings settings, Predicate<Window> isPossible) {
+            Target asked, String build, List<Head> heads, Settings settings, Predicate<Window> isPossible) {
+        Window span = asked.span();
         Window widest = span;
         for (Window cut : cutBy(span, settings)) {
             Window wider = covering(widest, cut);
             boolean completed = Recount.within(cut, settings.smallestS())
                     .filter(small -> small.startS() < span.startS() || small.startS() >= span.endS())
-                    .allMatch(small -> Restaters.lastOf(small, earlier)
+                    .allMatch(small -> Head.of(asked.over(small), heads)
                             .filter(last -> last.build().equals(build))
                             .isPresent());
             if (completed && isPossible.test(wider)) {

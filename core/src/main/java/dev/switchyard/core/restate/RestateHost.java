@@ -1,12 +1,11 @@
 package dev.switchyard.core.restate;
 
-import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
-import dev.switchyard.core.adjustment.BackfillStanding;
-import dev.switchyard.core.adjustment.Cut;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowRows;
+import dev.switchyard.core.revision.Cut;
+import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.rows.RowShare;
 import dev.switchyard.core.rows.WindowTables;
 import dev.switchyard.core.timeline.Timeline;
@@ -25,8 +24,8 @@ public interface RestateHost {
      * How much is done at once.
      *
      * @param pieceBytes what the rows of one piece may take
-     * @param smallestWindows of one piece, unless a largest window has more
-     * @param blocks of one offer. The ledger stores them on its own thread, and windows wait meanwhile.
+     * @param smallestWindows of the shortest piece, unless a largest window has more
+     * @param blocks of one list. The ledger publishes them on its own thread, and windows wait meanwhile.
      */
     record Limits(long pieceBytes, int smallestWindows, int blocks) {
         public Limits(long pieceBytes) {
@@ -53,7 +52,7 @@ public interface RestateHost {
     /** Likewise, of each version that is not retired. */
     Map<String, Build> builds();
 
-    /** Likewise, by the id that a restated span names. */
+    /** Likewise, by the id that a head names. */
     Map<String, Build> keptBuilds();
 
     /** Asks control to keep a build for good. */
@@ -64,8 +63,8 @@ public interface RestateHost {
 
     Cut cut();
 
-    /** The ledger may leave it out. Returns how the slice's log stands afterwards. */
-    BackfillStanding offer(AdjustmentSlice slice);
+    /** The ledger may leave it out. Returns how things stand afterwards. */
+    Cut revise(Revise step);
 
     AdjustmentSpan.Page firstPage(AdjustmentSpan span);
 
@@ -79,12 +78,8 @@ public interface RestateHost {
     /** Whether a period that holds the window would have a restatement of its smaller ones, and lose no recompute by it. */
     boolean followsItsParts(Window window);
 
-    /**
-     * Waits for the logs' backfills so far to be recorded. Fails unless each log holds every event from that time on.
-     *
-     * @param passesHeld whether it leaves out the buckets that are held at an event on which the job fails
-     */
-    void prepare(int logs, long fromS, boolean passesHeld);
+    /** Fails unless each log holds every event from that time on. */
+    void requireLogsFrom(int logs, long fromS);
 
     /**
      * Computes smallest windows again from the logs. Throws {@link TooLarge} if they pass the limit of a piece.

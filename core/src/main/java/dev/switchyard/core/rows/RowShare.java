@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Some of a bucket's rows, for when they are too many to hold. They are chosen by hash, so every node chooses the same.
  *
  * @param bits so many low bits of a row's hash must be {@code value}
- * @param distinctMeters if set, it is instead all the members of these {@linkplain #meterOf meters}
+ * @param distinctMeters if set, it has only members of these {@linkplain #meterOf meters}
  */
 public record RowShare(int bits, int value, @Nullable Set<Long> distinctMeters) {
     public static final RowShare ALL = new RowShare(0, 0, null);
@@ -41,16 +41,16 @@ public record RowShare(int bits, int value, @Nullable Set<Long> distinctMeters) 
 
     /** None if it cannot be divided. */
     public List<RowShare> halves() {
-        if (distinctMeters != null) {
+        if (distinctMeters != null && distinctMeters.size() > 1) {
             List<Long> all = List.copyOf(distinctMeters);
             int half = all.size() / 2;
-            return half == 0
-                    ? List.of()
-                    : List.of(ofDistinct(all.subList(0, half)), ofDistinct(all.subList(half, all.size())));
+            return List.of(ofDistinct(all.subList(0, half)), ofDistinct(all.subList(half, all.size())));
         }
         return bits == MOST_BITS
                 ? List.of()
-                : List.of(new RowShare(bits + 1, value, null), new RowShare(bits + 1, value | 1 << bits, null));
+                : List.of(
+                        new RowShare(bits + 1, value, distinctMeters),
+                        new RowShare(bits + 1, value | 1 << bits, distinctMeters));
     }
 
     /** Its rows of a block. */
@@ -59,8 +59,8 @@ public record RowShare(int bits, int value, @Nullable Set<Long> distinctMeters) 
     }
 
     private boolean holds(RowReader row) {
-        return distinctMeters == null
-                ? (hash(row.seriesBytes()) & ((1 << bits) - 1)) == value
-                : row.aggregate() == Aggregate.DISTINCT && distinctMeters.contains(meterOf(row));
+        return (hash(row.seriesBytes()) & ((1 << bits) - 1)) == value
+                && (distinctMeters == null
+                        || (row.aggregate() == Aggregate.DISTINCT && distinctMeters.contains(meterOf(row))));
     }
 }

@@ -1,5 +1,7 @@
 package dev.switchyard.core.timeline;
 
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -151,6 +153,12 @@ public record LedgerOrder(
         }
         Reach sparing = new Reach(reach.likeSinceS(), 0, reach.whole(), reach.supersedes(), null, List.of(), true);
         return new LedgerOrder(kind, version, atS, build, like, replayAfterS, sealedS, sparing);
+    }
+
+    /** Of a replacement: whether the window had sealed before its hold, and so keeps its rows. */
+    public boolean foundSealed(Window window, Routing routing, Settings settings) {
+        return routing.at(window.startS()).owners().keySet().stream()
+                .allMatch(owner -> sealedS.getOrDefault(owner, 0L) >= settings.sealsAtS(window));
     }
 
     /** What follows this hold. */

@@ -2,6 +2,7 @@ package dev.switchyard.core.backfill;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.revision.Recompute;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
@@ -24,7 +25,7 @@ class BackfillBaseTest {
         BucketSet few = BucketSet.of(IntStream.of(7));
         Epoch byHand = new Epoch(3, 20, Map.of("v2", few.complement(), "v3", few), Map.of(), null, null, null);
 
-        assertThat(BackfillStep.baseOf(watched, DEPLOYED)).isEqualTo("v1");
-        assertThat(BackfillStep.baseOf(watched.with(List.of(byHand)), DEPLOYED)).isEqualTo("v2");
+        assertThat(Recompute.baseOf(watched, DEPLOYED)).isEqualTo("v1");
+        assertThat(Recompute.baseOf(watched.with(List.of(byHand)), DEPLOYED)).isEqualTo("v2");
     }
 }

@@ -7,14 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.RandomEvents;
 import dev.switchyard.core.adjustment.Adjustment;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
-import dev.switchyard.core.adjustment.AdjustmentBook;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.adjustment.BackfillCursor;
-import dev.switchyard.core.adjustment.BackfillStanding;
-import dev.switchyard.core.adjustment.OlderRestaters;
-import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.core.block.BlockWriter;
 import dev.switchyard.core.block.EventBlock;
@@ -25,6 +21,10 @@ import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.core.partition.NoIdentities;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.partition.PartitionState;
+import dev.switchyard.core.revision.BackfillStanding;
+import dev.switchyard.core.revision.Revise;
+import dev.switchyard.core.revision.RevisionBook;
+import dev.switchyard.core.revision.Target;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.rows.RowKey;
@@ -82,7 +82,10 @@ class BackfillerTest implements Backfiller.Host {
             .withTick(NOW_S);
     private final PartitionState state = new PartitionState(SETTINGS, KEY, new NoIdentities(), Checkpoint.START);
     private final List<Bytes> log = new ArrayList<>();
-    private final AdjustmentBook book = new AdjustmentBook(new Store());
+    private final RevisionBook book = new RevisionBook(
+            SETTINGS,
+            new Store(),
+            new RevisionBook.Ledger(() -> NOW_S, () -> timeline().routing(), () -> 0, Map::of));
     private final Queue<Runnable> calls = new ArrayDeque<>();
     private final List<AdjustmentSlice> offered = new ArrayList<>();
     private Backfiller leader = newLeader();
@@ -105,10 +108,10 @@ class BackfillerTest implements Backfiller.Host {
         backfill(1_000);
         backfill(3);
 
-        runUntil(() -> book.view().cursor(0).events() > 300);
+        runUntil(() -> book.adjustments().cursor(0).events() > 300);
         leader = newLeader();
         runUntil(this::isDone);
-        List.copyOf(offered).forEach(again -> book.take(again, NOW_S, 0));
+        List.copyOf(offered).forEach(again -> book.take(again));
 
         List<Adjustment> all = adjustments();
         assertThat(all).hasSize(1_003 * METERS).allMatch(each -> each.count() == 1);
@@ -125,9 +128,9 @@ class BackfillerTest implements Backfiller.Host {
     @Test
     void aReplayCountsJustTheEventsOfAnEntryThatAreRecorded() {
         backfill(200);
-        runUntil(() -> book.view().cursor(0).events() > 0);
+        runUntil(() -> book.adjustments().cursor(0).events() > 0);
 
-        assertThat(book.view().cursor(0).events()).isLessThan(200);
+        assertThat(book.adjustments().cursor(0).events()).isLessThan(200);
         assertThatAReplayCountsWhatIsRecorded();
     }
 
@@ -147,9 +150,9 @@ class BackfillerTest implements Backfiller.Host {
 
         poisoned.clear();
         runUntil(this::isDone);
-        List.copyOf(offered).forEach(again -> book.take(again, NOW_S, 0));
+        List.copyOf(offered).forEach(again -> book.take(again));
         assertThat(billed()).isEqualTo(Map.of("a", 1L, "b", 2L, "c", 1L, "poison", 2L));
-        assertThat(book.view().cursor(0).held()).isEmpty();
+        assertThat(book.adjustments().cursor(0).held()).isEmpty();
     }
 
     @Test
@@ -161,7 +164,7 @@ class BackfillerTest implements Backfiller.Host {
                 .mapToObj(i -> i == 300 ? "poison" : "a")
                 .toList());
 
-        runUntil(() -> !book.view().cursor(0).held().isEmpty());
+        runUntil(() -> !book.adjustments().cursor(0).held().isEmpty());
         assertThat(failures).isEqualTo(1);
         runUntil(() -> billed().equals(Map.of("a", 999L)));
 
@@ -177,7 +180,7 @@ class BackfillerTest implements Backfiller.Host {
         backfill(List.copyOf(poisoned));
 
         runUntil(() -> nowMs > 150_000);
-        assertThat(book.view().cursor(0).held()).hasSize(64);
+        assertThat(book.adjustments().cursor(0).held()).hasSize(64);
 
         poisoned.clear();
         runUntil(this::isDone);
@@ -208,7 +211,7 @@ class BackfillerTest implements Backfiller.Host {
                     leader = newLeader();
                 }
                 case 4, 5, 6 -> deposed.poll(state, nowMs);
-                case 7 -> offered.forEach(again -> book.take(again, NOW_S, 0));
+                case 7 -> offered.forEach(again -> book.take(again));
                 case 8 -> assertThatAReplayCountsWhatIsRecorded();
                 default -> runAStep();
             }
@@ -224,7 +227,7 @@ class BackfillerTest implements Backfiller.Host {
 
     private void assertThatAReplayCountsWhatIsRecorded() {
         BackfillCursor cursor = BackfillCursor.read(
-                new Decoder(book.view().cursor(0).write(new Encoder()).bytes()));
+                new Decoder(book.adjustments().cursor(0).write(new Encoder()).bytes()));
         List<Bytes> entries = new ArrayList<>(log);
         entries.add(new PartitionEntry.Batch(
                         0,
@@ -251,8 +254,8 @@ class BackfillerTest implements Backfiller.Host {
     void aBackfillAfterRestatingIsComputedByThatVersionEvenIfItsStepBeganBefore() {
         backfill(1);
         runUntil(() -> attempts > 0);
-        book.take(Restaters.mark(WINDOW.startS(), WINDOW.endS(), "v2", "v2-b2"), NOW_S, 0);
-        book.take(Restaters.mark(WINDOW.endS(), WINDOW.endS() + 60, "v1", "v1-b0"), NOW_S, 0);
+        book.take(new Revise.HandOver(new Revise.Asked(Target.of(WINDOW), "v2-b2", NOW_S)));
+        book.take(new Revise.HandOver(new Revise.Asked(Target.of(new Window(60, WINDOW.endS())), "v1-b0", NOW_S)));
 
         runUntil(this::isDone);
 
@@ -267,9 +270,8 @@ class BackfillerTest implements Backfiller.Host {
         RowTable row = new RowTable();
         row.add(series.array(), series.offset(), series.length(), 1, new Amount().set(1, 0));
         List<AdjustmentBlock> blocks = AdjustmentBlock.restated(WINDOW, "v2", new RowTable(), row);
-        AdjustmentSlice.cut(AdjustmentSlice.Basis.restating(0, Map.of()), 1, blocks, Bytes.EMPTY, 1000)
-                .forEach(slice -> book.take(slice, NOW_S, 0));
-        new OlderRestaters(book.view().store()).convertOnce(book.view(), 0, timeline.routing(), SETTINGS);
+        AdjustmentSlice.cut(new AdjustmentSlice.Basis(-1, 0, 0), 1, blocks, Bytes.EMPTY, 1000)
+                .forEach(slice -> book.take(slice));
 
         backfill(1);
         runUntil(this::isDone);
@@ -292,9 +294,9 @@ class BackfillerTest implements Backfiller.Host {
                         AdjustmentBlock.backfilled(WINDOW, "v1", rows.encode()),
                         Bytes.EMPTY,
                         AdjustmentSlice.MAX_BYTES)
-                .forEach(slice -> book.take(slice, NOW_S, 0));
+                .forEach(slice -> book.take(slice));
 
-        assertThat(book.view().page(0, null, 10_000).adjustments()).hasSizeBetween(1_000, 2_200);
+        assertThat(book.adjustments().page(0, null, 10_000).adjustments()).hasSizeBetween(1_000, 2_200);
         assertThat(adjustments().stream().map(Adjustment::meter).distinct()).hasSize(12_000);
         assertThat(adjustments().get(11_999).position()).isEqualTo(12_000);
     }
@@ -308,8 +310,8 @@ class BackfillerTest implements Backfiller.Host {
         int pages = 0;
         AdjustmentSpan left = AdjustmentSpan.of(WindowRun.of(WINDOW), Selection.ALL, Long.MAX_VALUE);
         for (; left != null; pages++) {
-            AdjustmentSpan.Page page =
-                    AdjustmentSpan.Page.decode(left.firstPage(book.view()).encode());
+            AdjustmentSpan.Page page = AdjustmentSpan.Page.decode(
+                    left.firstPage(book.adjustments()).encode());
             page.blocks()
                     .forEach(block -> LongStream.rangeClosed(block.position(), block.lastPosition())
                             .forEach(positions::add));
@@ -330,9 +332,9 @@ class BackfillerTest implements Backfiller.Host {
                 .putBytes(Bytes.of(new byte[] {0}))
                 .putBytes(Bytes.EMPTY);
 
-        book.take(AdjustmentSlice.read(new Decoder(old.bytes())), NOW_S, 0);
+        book.take(AdjustmentSlice.read(new Decoder(old.bytes())));
 
-        assertThat(book.cursor(0)).isEqualTo(7);
+        assertThat(book.adjustments().cursor(0).serial()).isEqualTo(7);
     }
 
     private Backfiller newLeader() {
@@ -358,8 +360,8 @@ class BackfillerTest implements Backfiller.Host {
 
     private List<Adjustment> adjustments() {
         List<Adjustment> all = new ArrayList<>();
-        for (long after = 0; after < book.view().newest(); ) {
-            AdjustmentView.Page page = book.view().page(after, null, 10_000);
+        for (long after = 0; after < book.adjustments().newest(); ) {
+            AdjustmentView.Page page = book.adjustments().page(after, null, 10_000);
             all.addAll(page.adjustments());
             after = page.next();
         }
@@ -455,8 +457,10 @@ class BackfillerTest implements Backfiller.Host {
         slice.write(logged);
         offered.add(slice);
         calls.add(() -> {
-            book.take(AdjustmentSlice.read(new Decoder(logged.bytes())), NOW_S, 0);
-            answer.accept(Json.decode(Json.encode(book.view().standing(0)), BackfillStanding.class));
+            book.take(AdjustmentSlice.read(new Decoder(logged.bytes())));
+            answer.accept(Json.decode(
+                    Json.encode(new BackfillStanding(book.adjustments().cursor(0), book.heads())),
+                    BackfillStanding.class));
         });
     }
 

@@ -94,7 +94,7 @@ class RecountTest {
     private static AdjustmentBlock at(long position, List<AdjustmentBlock> blocks) {
         AdjustmentBlock one = blocks.get(0);
         return new AdjustmentBlock(
-                position, one.size(), 0, WINDOW, one.bucket(), one.restated(), "v1", one.rows(), one.members());
+                position, one.size(), 0, WINDOW, one.bucket(), one.restated(), "v1", one.rows(), one.members(), null);
     }
 
     private static RowTable table(Aggregate aggregate, long count, long amount) {

@@ -3,9 +3,9 @@ package dev.switchyard.core.restate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.switchyard.core.adjustment.RestatedSpan;
-import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.revision.Head;
+import dev.switchyard.core.revision.Target;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
@@ -19,11 +19,11 @@ import org.junit.jupiter.api.Test;
 class RestateBoundsTest {
     private static final Settings SETTINGS = Settings.of(List.of(2L, 10L, 100L), 1, 1, 1, 1);
     private static final Window ASKED = new Window(20, 24);
-    private static final List<Restaters.Span> EARLIER = List.of(new Restaters.Span(1, 0, 24, "v2", "v2-b1"));
+    private static final List<Head> EARLIER = List.of(new Head(1, new Target(0, 24, null), "v2", "v2-b1"));
 
     @Test
     void aWindowInWhichTwoSpansOfOneBuildMeetIsRestatedWithTheSecond() {
-        Window widened = RestateBounds.widened(ASKED, "v2-b1", EARLIER, SETTINGS, span -> true);
+        Window widened = RestateBounds.widened(Target.of(ASKED), "v2-b1", EARLIER, SETTINGS, span -> true);
 
         assertThat(widened).isEqualTo(new Window(24, 20));
         assertThat(RestateBounds.cutBy(widened, SETTINGS)).containsExactly(new Window(10, 40), new Window(100, 0));
@@ -55,7 +55,7 @@ class RestateBoundsTest {
         assertThat(isRecomputedBy(100, "v1-b2", recomputed)).isTrue();
         assertThat(isRecomputedBy(0, "v1-b2", recomputed)).as("it had sealed").isFalse();
         assertThat(isRecomputedBy(100, "v1-b3", recomputed)).isFalse();
-        assertThat(isRecomputedBy(100, "v1-b2", recomputed, new Restaters.Span(1, 100, 200, "v2", "v2-b1")))
+        assertThat(isRecomputedBy(100, "v1-b2", recomputed, new Head(1, new Target(100, 200, null), "v2", "v2-b1")))
                 .isFalse();
         assertThat(isRecomputedBy(200, "v1-b2", recomputed))
                 .as("its owners are not known yet")
@@ -66,28 +66,16 @@ class RestateBoundsTest {
         return timeline.withEpoch(timeline.routing().newest().owners(), Map.of(), null, order, SETTINGS);
     }
 
-    private static boolean isRecomputedBy(long startS, String build, Timeline timeline, Restaters.Span... earlier) {
+    private static boolean isRecomputedBy(long startS, String build, Timeline timeline, Head... earlier) {
         return RestateBounds.isRecomputedBy(
-                new Window(100, startS), "v1", build, List.of(earlier), new Recomputes(timeline, SETTINGS));
-    }
-
-    @Test
-    void abandoningIsRefusedIfItWouldFreeNothingOrGiveUpAnOpenWindowsBackfills() {
-        List<RestatedSpan> failed = List.of(new RestatedSpan(20, 44, 1, false));
-
-        RestateBounds.requireAbandonable(new Window(24, 20), failed, List.of(new Window(10, 40)));
-        assertThatThrownBy(() -> RestateBounds.requireAbandonable(ASKED, failed, List.of()))
-                .hasMessageContaining("--from 1970-01-01T00:00:20Z");
-        assertThatThrownBy(
-                        () -> RestateBounds.requireAbandonable(new Window(30, 20), failed, List.of(new Window(10, 40))))
-                .hasMessageContaining("is not sealed yet");
+                Target.of(new Window(100, startS)), "v1", build, List.of(earlier), new Recomputes(timeline, SETTINGS));
     }
 
     @Test
     void aSpanIsNotWidenedIfTheBuildsDifferOrTheWiderCannotBeRestated() {
-        assertThat(RestateBounds.widened(ASKED, "v2-b2", EARLIER, SETTINGS, span -> true))
+        assertThat(RestateBounds.widened(Target.of(ASKED), "v2-b2", EARLIER, SETTINGS, span -> true))
                 .isEqualTo(ASKED);
-        assertThat(RestateBounds.widened(ASKED, "v2-b1", EARLIER, SETTINGS, span -> false))
+        assertThat(RestateBounds.widened(Target.of(ASKED), "v2-b1", EARLIER, SETTINGS, span -> false))
                 .isEqualTo(ASKED);
     }
 }

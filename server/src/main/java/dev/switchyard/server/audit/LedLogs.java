@@ -22,9 +22,6 @@ public interface LedLogs {
     /** Whether the ledger gets, within that time, every backfill that is in the log now; or those of one bucket. */
     CompletableFuture<Boolean> hasRecorded(int log, OptionalInt bucket, Duration patience);
 
-    /** Likewise for all the buckets that are not held at an event on which the job fails. */
-    CompletableFuture<Boolean> hasPassed(int log, Duration patience);
-
     /** @param logs how many the asker knows of */
     CompletableFuture<LogDue> due(int log, int logs);
 

@@ -50,20 +50,7 @@ public final class LogQuestions {
     private static CompletableFuture<Bytes> prepare(Replays.Preparation order, LedLogs logs) {
         int log = order.partition();
         requireLeading(logs, log);
-        return logs.requireLogFrom(log, order.fromS())
-                .thenCompose(held -> order.passesHeld()
-                        ? logs.hasPassed(log, Replays.BACKFILL_PATIENCE)
-                        : logs.hasRecorded(log, OptionalInt.empty(), Replays.BACKFILL_PATIENCE))
-                .thenApply(recorded -> {
-                    if (!recorded) {
-                        requireLeading(logs, log);
-                        throw new RpcException(
-                                RpcException.Kind.FAILED,
-                                "log " + log
-                                        + " has backfilled events that are not adjustments yet; status shows if a version is stuck");
-                    }
-                    return Bytes.EMPTY;
-                });
+        return logs.requireLogFrom(log, order.fromS()).thenApply(held -> Bytes.EMPTY);
     }
 
     /** A log that has split off can take backfills before the ledger hears of it, and is then not asked. Its parent says so. */

@@ -29,11 +29,6 @@ record NodeLogs(Partitions partitions) implements LedLogs {
         return within(patience, partitions.whenRecorded(log, bucket));
     }
 
-    @Override
-    public CompletableFuture<Boolean> hasPassed(int log, Duration patience) {
-        return within(patience, partitions.whenPassed(log));
-    }
-
     private static CompletableFuture<Boolean> within(Duration patience, CompletableFuture<Void> awaited) {
         return awaited.orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS).handle((done, timeout) -> timeout == null);
     }

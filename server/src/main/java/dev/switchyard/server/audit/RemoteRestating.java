@@ -1,14 +1,13 @@
 package dev.switchyard.server.audit;
 
-import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
-import dev.switchyard.core.adjustment.BackfillStanding;
-import dev.switchyard.core.adjustment.Cut;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.restate.Obstacle;
 import dev.switchyard.core.restate.RestateHost;
+import dev.switchyard.core.revision.Cut;
+import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.rows.RowShare;
 import dev.switchyard.core.rows.WindowTables;
 import dev.switchyard.core.timeline.Timeline;
@@ -142,8 +141,8 @@ public final class RemoteRestating implements RestateHost {
     }
 
     @Override
-    public BackfillStanding offer(AdjustmentSlice slice) {
-        return await(ledger.adjustments().offer(slice));
+    public Cut revise(Revise step) {
+        return await(ledger.adjustments().revise(step));
     }
 
     @Override
@@ -165,9 +164,9 @@ public final class RemoteRestating implements RestateHost {
     }
 
     @Override
-    public void prepare(int logs, long fromS, boolean passesHeld) {
+    public void requireLogsFrom(int logs, long fromS) {
         IntStream.range(0, logs)
-                .mapToObj(log -> replays.prepare(log, fromS, passesHeld))
+                .mapToObj(log -> replays.requireLogFrom(log, fromS))
                 .toList()
                 .forEach(this::await);
     }

@@ -24,9 +24,9 @@ final class Replays {
     static final int FORMAT = 3;
     private static final int PARTITIONS_AT_ONCE = 8;
     static final Duration PATIENCE = Duration.ofMinutes(20);
-    static final Duration BACKFILL_PATIENCE = Duration.ofSeconds(30);
+    private static final Duration CHECK_PATIENCE = Duration.ofSeconds(90);
 
-    record Preparation(int partition, long fromS, boolean passesHeld) {}
+    record Preparation(int partition, long fromS) {}
 
     private final GroupCaller caller;
     private final Executor pool;
@@ -36,10 +36,9 @@ final class Replays {
         this.pool = pool;
     }
 
-    /** See {@link dev.switchyard.core.restate.RestateHost#prepare}. */
-    CompletableFuture<Bytes> prepare(int partition, long fromS, boolean passesHeld) {
-        return call(
-                partition, PREPARE, BACKFILL_PATIENCE.multipliedBy(3), new Preparation(partition, fromS, passesHeld));
+    /** Fails unless the log holds every event from that time on. */
+    CompletableFuture<Bytes> requireLogFrom(int partition, long fromS) {
+        return call(partition, PREPARE, CHECK_PATIENCE, new Preparation(partition, fromS));
     }
 
     private static Bytes request(Object order) {

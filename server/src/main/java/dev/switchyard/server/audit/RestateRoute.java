@@ -1,22 +1,23 @@
 package dev.switchyard.server.audit;
 
-import dev.switchyard.core.adjustment.LostCorrections;
-import dev.switchyard.core.adjustment.RestateOrder;
-import dev.switchyard.core.adjustment.StaleBackfills;
-import dev.switchyard.core.restate.KeptBuilds;
 import dev.switchyard.core.restate.Obstacle;
-import dev.switchyard.core.restate.RestateBounds;
+import dev.switchyard.core.restate.RestateProgress;
 import dev.switchyard.core.restate.Restatement;
+import dev.switchyard.core.revision.Cells;
+import dev.switchyard.core.revision.Cut;
+import dev.switchyard.core.revision.Order;
+import dev.switchyard.core.revision.Revise;
+import dev.switchyard.core.revision.Target;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.server.api.reads.InvoiceStandingRoute;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.http.Access;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
-import dev.switchyard.server.ledger.RemoteAdjustments;
 import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.transport.Futures;
@@ -31,6 +32,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** {@code POST /v1/restate}. A node runs one at a time, on a thread that does nothing else. */
 public final class RestateRoute implements AutoCloseable {
@@ -69,63 +71,58 @@ public final class RestateRoute implements AutoCloseable {
     public List<Route> routes() {
         return List.of(
                 Route.post("/v1/restate", Access.OPERATE, this::post)
-                        .withQuery("from", "to", "with", "dry_run", "log_time"),
-                Route.post("/v1/restate/abandon", Access.OPERATE, this::abandon).withQuery("from", "to", "log_time"),
+                        .withQuery("from", "to", "tenant", "with", "dry_run", "log_time"),
+                Route.get(
+                        "/v1/restate",
+                        Access.OPERATE,
+                        request -> node.ledger.adjustments().cut().thenApply(RestateRoute::underWay)),
+                Route.post("/v1/restate/abandon", Access.OPERATE, this::abandon)
+                        .withQuery("from", "to", "tenant", "log_time"),
                 Route.post("/v1/restate/later-backfills", Access.OPERATE, this::handOver)
-                        .withQuery("from", "to", "with", "log_time"),
-                Route.get("/v1/restated-spans", Access.READ, request -> spans()),
-                Route.get("/v1/lost-corrections", Access.READ, this::lost).withQuery("tenant"));
+                        .withQuery("from", "to", "tenant", "with", "log_time"),
+                Route.get(
+                        "/v1/restated-spans",
+                        Access.READ,
+                        request -> node.ledger.adjustments().cut().thenApply(RestateRoute::spans)),
+                new InvoiceStandingRoute(node.ledger, node.settings()).route());
     }
 
-    private record LostSpan(Instant from, Instant to, String detail) {}
-
-    private CompletableFuture<Response> lost(Request request) {
-        String tenant = request.visibleTenant();
-        return node.ledger
-                .adjustments()
-                .cut()
-                .thenApply(cut -> Response.json(cut.unfinished().lost().stream()
-                        .filter(lost -> lost.mayConcern(tenant))
-                        .map(lost -> new LostSpan(
-                                Instant.ofEpochSecond(lost.fromS()),
-                                Instant.ofEpochSecond(lost.untilS()),
-                                lost.describe()))
-                        .toList()));
+    private static Response underWay(Cut cut) {
+        return Response.json(cut.drafts().stream()
+                .flatMap(draft -> RestateProgress.of(draft).stream())
+                .toList());
     }
 
-    private CompletableFuture<Response> spans() {
-        return node.ledger.adjustments().cut().thenApply(cut -> Response.json(cut.restated()));
+    /** @param pieces changes whenever the span's totals do */
+    private record RestatedSpan(long fromS, long untilS, long pieces, boolean finished) {}
+
+    private static Response spans(Cut cut) {
+        return Response.json(Stream.concat(
+                        cut.ownHeads().stream()
+                                .filter(head -> !head.onlyBackfills())
+                                .map(head -> new RestatedSpan(head.fromS(), head.untilS(), head.number(), true)),
+                        cut.due().stream()
+                                .map(Order::target)
+                                .map(span -> new RestatedSpan(span.fromS(), span.untilS(), 0, false)))
+                .toList());
     }
 
     /** For a run that failed, and whose events the log no longer holds. Without it, exports would wait for ever. */
     private CompletableFuture<Response> abandon(Request request) {
-        Window asked = span(request);
-        long fromS = asked.startS();
-        long untilS = asked.endS();
-        long sentS = sentS(request);
-        RemoteAdjustments ledger = node.ledger.adjustments();
-        return afterItsSecond(sentS)
-                .thenCompose(passed -> ledger.cut())
-                .thenAccept(cut -> RestateBounds.requireAbandonable(
-                        asked,
-                        cut.restated(),
-                        cut.unfinished().toMend().stream()
-                                .filter(stale -> !cut.due().contains(stale))
-                                .map(StaleBackfills.Stale::window)
-                                .toList()))
-                .thenCompose(
-                        checked -> ledger.offer(RestateOrder.dated(LostCorrections.abandoning(fromS, untilS), sentS)))
-                .thenCompose(cursor -> ledger.cut())
+        Revise.Asked asked = new Revise.Asked(target(request), "", sentS(request));
+        Cells cells = asked.target().cells(node.settings().windowsS());
+        return afterItsSecond(asked.sentS())
+                .thenCompose(passed -> node.ledger.adjustments().revise(new Revise.Abandon(asked)))
                 .thenApply(cut -> {
-                    if (cut.unfinished().spans().stream()
-                            .anyMatch(span -> fromS <= span.fromS() && span.untilS() <= untilS)) {
+                    if (cut.due().stream()
+                            .anyMatch(order ->
+                                    order.recompute() == null && order.cells().meets(cells))) {
                         throw new Problem(
                                 409,
                                 "a later `restate` of these windows came first; run it again if it is still wanted");
                     }
-                    return Response.json(cut.restated());
-                })
-                .exceptionallyCompose(RestateRoute::explained);
+                    return spans(cut);
+                });
     }
 
     /** Never 0, which means undated. A dry run can undo nothing, so it need not say when it was sent. */
@@ -142,21 +139,15 @@ public final class RestateRoute implements AutoCloseable {
     }
 
     private CompletableFuture<Response> post(Request request) {
-        long fromS = boundary(request, "from");
-        long untilS = boundary(request, "to");
-        long windows = (untilS - fromS) / node.settings().smallestS();
-        if (windows < 1 || windows > MAX_WINDOWS) {
-            throw Problem.badRequest(
-                    windows < 1
-                            ? "'to' must be after 'from'"
-                            : "that is " + windows + " windows, and one call restates at most " + MAX_WINDOWS);
+        Target target = target(request);
+        long windows = target.span().sizeS() / node.settings().smallestS();
+        if (windows > MAX_WINDOWS) {
+            throw Problem.badRequest("that is " + windows + " windows, and one call restates at most " + MAX_WINDOWS);
         }
-        String version = request.text("with");
-        Build build = buildOf(version);
-        Window span = new Window(untilS - fromS, fromS);
+        Restatement restatement = restatement(request);
         boolean dryRun = request.flag("dry_run");
         long sentS = sentS(request);
-        Supplier<Object> work = () -> Restatement.run(node, span, version, build, dryRun, sentS);
+        Supplier<Object> work = () -> restatement.run(target, dryRun, sentS);
         return dryRun ? inTurn(work) : afterItsSecond(sentS).thenCompose(passed -> inTurn(work));
     }
 
@@ -165,34 +156,38 @@ public final class RestateRoute implements AutoCloseable {
         return node.ledger.adjustments().awaitTickAfter(sentS, TICK_PATIENCE);
     }
 
-    /** For windows whose build fails on a backfill, or is gone. They cannot be restated while it waits. */
+    /** For windows whose build fails on a backfill, or is gone.  */
     private CompletableFuture<Response> handOver(Request request) {
-        Window span = span(request);
-        String version = request.text("with");
-        Build build = buildOf(version);
+        Target target = target(request);
+        Restatement restatement = restatement(request);
         long sentS = sentS(request);
         return afterItsSecond(sentS)
                 .thenCompose(passed -> inTurn(() -> {
-                    new KeptBuilds(node).handOver(span, version, build, sentS);
-                    return Map.of("version", version, "build", build.id());
+                    restatement.takeLaterBackfills(target, sentS);
+                    return Map.of(
+                            "version",
+                            restatement.version(),
+                            "build",
+                            restatement.build().id());
                 }));
     }
 
-    private Build buildOf(String version) {
+    private Restatement restatement(Request request) {
+        String version = request.text("with");
         Build build = node.builds().get(version);
         if (build == null) {
             throw new Problem(409, version + " is retired or was never deployed");
         }
-        return build;
+        return new Restatement(node, version, build);
     }
 
-    private Window span(Request request) {
+    private Target target(Request request) {
         long fromS = boundary(request, "from");
         long untilS = boundary(request, "to");
-        if (fromS < 0 || untilS <= fromS) {
-            throw Problem.badRequest("'to' must be after 'from', and that after 1970");
+        if (untilS <= fromS) {
+            throw Problem.badRequest("'to' must be after 'from'");
         }
-        return new Window(untilS - fromS, fromS);
+        return new Target(fromS, untilS, request.visibleTenant());
     }
 
     private CompletableFuture<Response> inTurn(Supplier<Object> work) {

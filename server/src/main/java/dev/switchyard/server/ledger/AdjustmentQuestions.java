@@ -3,30 +3,19 @@ package dev.switchyard.server.ledger;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.AdjustmentView;
-import dev.switchyard.core.adjustment.Cut;
-import dev.switchyard.core.adjustment.InvoiceStanding;
-import dev.switchyard.core.adjustment.OlderRestaters;
-import dev.switchyard.core.adjustment.RestateRuns;
-import dev.switchyard.core.adjustment.RestatedSpan;
-import dev.switchyard.core.adjustment.RestatedSpans;
-import dev.switchyard.core.adjustment.Restaters;
-import dev.switchyard.core.adjustment.StaleBackfills;
-import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
-import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.Offer;
+import dev.switchyard.core.revision.InvoiceStanding;
+import dev.switchyard.core.revision.Revise;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.server.runtime.Readers;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** How the ledger's leader answers {@link RemoteAdjustments}. Adjustments are all in its root group. */
 final class AdjustmentQuestions {
@@ -42,7 +31,9 @@ final class AdjustmentQuestions {
                 LedgerWire.ADJUSTMENT_BLOCKS,
                 in -> blocks(in.getJson(AdjustmentSpan.class)),
                 LedgerWire.ADJUSTMENT_CUT,
-                in -> cut(),
+                in -> cut().after(null),
+                LedgerWire.REVISE,
+                in -> cut().after(Offer.of(in.getJson(Revise.class))),
                 LedgerWire.TICK_AFTER,
                 in -> tickAfter(in.getVarint(), in.getVarint()),
                 LedgerWire.INVOICE_STANDING,
@@ -53,7 +44,7 @@ final class AdjustmentQuestions {
 
     private static Question adjust(AdjustmentSlice slice) {
         return Question.of(reads ->
-                        Json.encode(reads.adjustments().standing(slice.basis().partition())))
+                        Json.encode(reads.backfillStanding(slice.basis().partition())))
                 .after(Offer.of(slice));
     }
 
@@ -66,31 +57,7 @@ final class AdjustmentQuestions {
     }
 
     private static Question cut() {
-        return Question.of(reads -> Json.encode(cutOf(reads))).after(null);
-    }
-
-    /** A window that is due counts as a restatement that has not finished, so that exports wait for it. */
-    private static Cut cutOf(LedgerReads reads) {
-        AdjustmentView view = reads.adjustments();
-        List<StaleBackfills.Stale> stale = reads.staleBackfills();
-        List<StaleBackfills.Stale> due =
-                stale.stream().filter(each -> reads.isSealed(each.window())).toList();
-        Stream<RestatedSpan> unfinished = due.stream()
-                .map(each ->
-                        new RestatedSpan(each.window().startS(), each.window().endS(), 0, false));
-        return new Cut(
-                view.newest(),
-                IntStream.range(0, reads.logs()).mapToObj(view::cursor).toList(),
-                Stream.concat(new RestatedSpans(view.store()).all().stream(), unfinished)
-                        .toList(),
-                reads.leastBuilds(),
-                due,
-                reads.epoch(),
-                Unfinished.in(view.store()),
-                new RestateRuns(view.store()).all(),
-                new Restaters(view.store()).all(),
-                new OlderRestaters(view.store()).all(),
-                reads.inheritedPosition());
+        return Question.of(reads -> Json.encode(reads.corrections()));
     }
 
     private static Question page(RemoteAdjustments.PageQuery query, long waitMs) {

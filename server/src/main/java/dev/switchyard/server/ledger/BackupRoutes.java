@@ -1,15 +1,16 @@
 package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.adjustment.BackfillCursor;
-import dev.switchyard.core.adjustment.Cut;
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
+import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Partitioner;
@@ -86,7 +87,7 @@ public final class BackupRoutes {
                 charter.clusterId(),
                 charter.settings(),
                 link.retention(),
-                history.with(cut.corrections()),
+                history.with(Era.Corrections.of(cut)),
                 cut.newest(),
                 logsAhead,
                 cut.unfinished(),

@@ -1,12 +1,12 @@
 package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.adjustment.AdjustmentSpan;
-import dev.switchyard.core.adjustment.InvoiceStanding;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowView;
+import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Window;
 import java.time.Duration;

@@ -41,6 +41,7 @@ final class LedgerWire {
     /** A slice of adjustments, answered by its partition's cursor. */
     static final int ADJUST = 80;
 
+    static final int REVISE = 133;
     static final int ADJUSTMENT_PAGE = 81;
     static final int ADJUSTMENT_BLOCKS = 82;
     static final int ADJUSTMENT_CUT = 83;

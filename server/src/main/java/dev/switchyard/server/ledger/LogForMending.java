@@ -1,6 +1,5 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.control.GuardedLog;
 import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
@@ -14,7 +13,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * How much of a node's logs a recompute still needs for its {@link StaleBackfills}, whatever the retention. A guard's
+ * How much of a node's logs a recompute still needs for its windows' backfills, whatever the retention. A guard's
  * repair cannot be refused, so its unsealed windows need theirs beforehand. Only the ledger's root knows, and it is asked only
  * during a guard and after a recompute. Any thread may call it.
  */
@@ -75,7 +74,7 @@ public final class LogForMending {
         sealedThroughS =
                 Sealing.throughS(summary.sealing().sealedS(), summary.sealing().holds());
         staleAfterS = summary.toMend().stream()
-                .mapToLong(stale -> stale.window().startS() - 1)
+                .mapToLong(order -> order.target().fromS() - 1)
                 .min()
                 .orElse(Long.MAX_VALUE);
     }

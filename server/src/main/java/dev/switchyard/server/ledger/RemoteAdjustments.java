@@ -3,9 +3,10 @@ package dev.switchyard.server.ledger;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.AdjustmentView;
-import dev.switchyard.core.adjustment.BackfillStanding;
-import dev.switchyard.core.adjustment.Cut;
-import dev.switchyard.core.adjustment.InvoiceStanding;
+import dev.switchyard.core.revision.BackfillStanding;
+import dev.switchyard.core.revision.Cut;
+import dev.switchyard.core.revision.InvoiceStanding;
+import dev.switchyard.core.revision.Revise;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
@@ -71,6 +72,12 @@ public final class RemoteAdjustments {
                 out -> out.putVarint(timeS).putVarint(wait.toMillis()),
                 wait.toMillis(),
                 reply -> reply);
+    }
+
+    /** Gives how things stand afterwards. */
+    public CompletableFuture<Cut> revise(Revise step) {
+        return calls.call(
+                GroupId.LEDGER, LedgerWire.REVISE, out -> out.putJson(step), reply -> Json.decode(reply, Cut.class));
     }
 
     public CompletableFuture<Cut> cut() {

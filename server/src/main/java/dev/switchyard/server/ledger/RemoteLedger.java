@@ -1,7 +1,7 @@
 package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.adjustment.AdjustmentSpan;
-import dev.switchyard.core.adjustment.InvoiceStanding;
+import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.ledger.ShardReport;
@@ -10,6 +10,7 @@ import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowView;
+import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Decoder;
@@ -135,7 +136,7 @@ public final class RemoteLedger implements LedgerClient {
                 .history()
                 .thenCombine(
                         adjustments().cut(),
-                        (history, cut) -> history.orElseThrow().with(cut.corrections()));
+                        (history, cut) -> history.orElseThrow().with(Era.Corrections.of(cut)));
     }
 
     public RemoteAdjustments adjustments() {

@@ -1,9 +1,8 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
-import dev.switchyard.core.ledger.reply.Sealing;
+import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
@@ -68,18 +67,18 @@ record WindowMaker(Window window, Era era, long foundedS, List<Era> earlier, Set
                         && !routing.at(window.startS())
                                 .buckets(Lane.owner(order.version()))
                                 .isEmpty()
-                        && !Sealing.covers(order.sealedS(), window, routing, settings))
+                        && !order.foundSealed(window, routing, settings))
                 .toList();
     }
 
     /** The order must be of the version that restated. */
-    private static boolean replaces(LedgerOrder order, Restaters.Span span) {
+    private static boolean replaces(LedgerOrder order, Head span) {
         return order.reach() != null && order.reach().whole() && !Build.isOlder(order.build(), span.build());
     }
 
-    private Stream<Restaters.Span> restaters() {
-        return corrections().restaters().stream()
-                .filter(span -> span.fromS() < window.endS() && window.startS() < span.untilS());
+    private Stream<Head> restaters() {
+        return era.heads()
+                .filter(span -> span.number() > 0 && span.fromS() < window.endS() && window.startS() < span.untilS());
     }
 
     private Era.Corrections corrections() {

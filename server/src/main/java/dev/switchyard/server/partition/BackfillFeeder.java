@@ -2,13 +2,12 @@ package dev.switchyard.server.partition;
 
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.BackfillCursor;
-import dev.switchyard.core.adjustment.BackfillStanding;
-import dev.switchyard.core.adjustment.InheritedRestaters;
-import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.partition.PartitionLeader;
+import dev.switchyard.core.revision.BackfillStanding;
+import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Timeline;
@@ -20,7 +19,6 @@ import dev.switchyard.protocol.Window;
 import dev.switchyard.server.runtime.Loop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -160,7 +158,7 @@ final class BackfillFeeder implements Backfiller.Host {
 
     @Override
     public void compute(BackfillRun run, Consumer<List<Commit>> chunks, Consumer<OptionalInt> failed) {
-        Restaters.Span restated = run.restated();
+        Head restated = run.head();
         Build build = restated == null
                 ? node.link().builds().get(run.version())
                 : node.link().keptBuilds().get(restated.build());
@@ -171,7 +169,7 @@ final class BackfillFeeder implements Backfiller.Host {
         });
         CompletableFuture<List<Commit>> rows = build == null
                 ? CompletableFuture.failedFuture(new IllegalStateException(
-                        restated != null && InheritedRestaters.includes(restated)
+                        restated != null && restated.cameWithBackup()
                                 ? "an earlier cluster restated it, and a backup carries no build"
                                 : "this node knows no such build of " + run.version()))
                 : computation.start(node.sideWorkers(), build);
@@ -183,14 +181,13 @@ final class BackfillFeeder implements Backfiller.Host {
     }
 
     /** No patch mends a kept build, so its failure is no report of the version's, and names another way on. */
-    private String taskFor(Restaters.Span restated) {
+    private String taskFor(Head restated) {
         String task =
-                "%s with build %s, which restated its window (name another with: switchyard restate --from %s --to %s --with VERSION --later-backfills)"
+                "%s with build %s, which restated its window (name another with: switchyard restate %s --with VERSION --later-backfills)"
                         .formatted(
                                 task(COMPUTE),
                                 restated.build(),
-                                Instant.ofEpochSecond(restated.fromS()),
-                                Instant.ofEpochSecond(restated.untilS()));
+                                restated.target().options());
         keptBuildTasks.add(task);
         return task;
     }

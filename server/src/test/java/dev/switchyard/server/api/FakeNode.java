@@ -2,12 +2,12 @@ package dev.switchyard.server.api;
 
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
-import dev.switchyard.core.adjustment.InvoiceStanding;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.Totals;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.ledger.reply.WindowView;
+import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Timeline;
@@ -64,7 +64,7 @@ final class FakeNode implements AutoCloseable {
                         ? new Grant((String) call[0], Grant.Role.OPERATE, null)
                         : null);
         answer("adjustmentsOf", new AdjustmentSpan.Page(List.of(), 0, false));
-        answer("invoiceStanding", new InvoiceStanding(Long.MAX_VALUE, true, false, List.of(), List.of()));
+        answer("invoiceStanding", new InvoiceStanding(Long.MAX_VALUE, true, null, List.of()));
         answer("hasBackfillsOf", true);
         judgeAs(false, Verdict.ACCEPTED);
         HttpApi.Services services = new HttpApi.Services(

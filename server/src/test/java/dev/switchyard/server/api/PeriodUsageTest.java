@@ -5,15 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSpan;
-import dev.switchyard.core.adjustment.InvoiceStanding;
-import dev.switchyard.core.adjustment.LostCorrection;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
-import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
@@ -109,8 +107,8 @@ class PeriodUsageTest {
     @CsvSource({"period=2026-12", "window=1h&from=2027-01-01T00:00:00Z&to=2027-01-02T00:00:00Z"})
     void windowsThatSealAfterTheirAdjustmentsWereReadAreNotCalledSealedWithThose(String span) throws IOException {
         Queue<InvoiceStanding> standings = new ConcurrentLinkedQueue<>(List.of(
-                new InvoiceStanding(1, false, false, List.of(), List.of()),
-                new InvoiceStanding(1, true, true, List.of(), List.of())));
+                new InvoiceStanding(1, false, null, List.of()),
+                new InvoiceStanding(1, true, "they are being restated", List.of())));
         node.answers.put("invoiceStanding", call -> CompletableFuture.completedFuture(standings.remove()));
 
         assertThat(client.get(USAGE + span).json().path("detail").asText()).contains("are being restated");
@@ -142,10 +140,7 @@ class PeriodUsageTest {
     })
     void anUnsealedTotalThatMayLackALateAdditionSaysSo(String span, String otherwise) throws IOException {
         assertThat(fields(client.get(USAGE + span).json(), "status", "sealed")).containsExactly(otherwise, "false");
-        long fromS = time("10:00:00").getEpochSecond();
-        LostCorrection lost = new LostCorrection(
-                LostCorrection.Cause.LATE_ADDITION, fromS, fromS + 60, BucketSet.ALL, 0, false, 60, "v1");
-        node.answer("invoiceStanding", new InvoiceStanding(1, false, false, List.of(), List.of(lost)));
+        node.answer("invoiceStanding", new InvoiceStanding(1, false, null, List.of("it may lack additions")));
 
         JsonNode reply = client.get(USAGE + span).json();
 
@@ -287,7 +282,16 @@ class PeriodUsageTest {
         return AdjustmentBlock.backfilled(window, "v1", rows(sum)).stream()
                 .filter(block -> span.first().startS() <= window.startS() && window.endS() <= span.untilS())
                 .map(block -> new AdjustmentBlock(
-                        position, block.size(), 0, window, block.bucket(), false, "v1", block.rows(), block.members()));
+                        position,
+                        block.size(),
+                        0,
+                        window,
+                        block.bucket(),
+                        false,
+                        "v1",
+                        block.rows(),
+                        block.members(),
+                        null));
     }
 
     @Test

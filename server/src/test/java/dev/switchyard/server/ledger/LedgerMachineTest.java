@@ -3,6 +3,7 @@ package dev.switchyard.server.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchyard.core.adjustment.AdjustmentKeys;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Retention;
@@ -37,7 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class LedgerMachineTest {
     private static final Settings SETTINGS = Settings.of(List.of(2L), 10, 5, 1, 1);
     /** Keys of adjustments that come just after the newest number, and after the cursors. */
-    private static final byte[] AFTER_NEWEST = {'O'};
+    private static final byte[] AFTER_NEWEST = {'N', -1};
 
     private static final byte[] AFTER_CURSORS = {'C', -1};
 
@@ -126,8 +127,9 @@ class LedgerMachineTest {
     }
 
     private static Bytes backfill() {
-        var slice = AdjustmentSlice.empty(new AdjustmentSlice.Basis(0, 1, 1));
-        return new LedgerEntry(1, null, List.of(), List.of(), List.of(), List.of(), null, List.of(slice)).encode();
+        var slice = new AdjustmentSlice(new AdjustmentSlice.Basis(0, 1, 1), 0, 0, true, Bytes.EMPTY, Bytes.EMPTY, 0);
+        return new LedgerEntry(1, null, List.of(), List.of(), List.of(), List.of(), null, List.of(slice), List.of())
+                .encode();
     }
 
     private Path snapshot(String name, byte[] endOfFirstBlock) throws IOException {
@@ -145,6 +147,7 @@ class LedgerMachineTest {
             store.adjustments().put(new byte[] {'A'}, Bytes.utf8("first"));
             store.adjustments().put(endOfFirstBlock, Bytes.of(filler));
             store.adjustments().put(new byte[] {'E'}, Bytes.utf8("between"));
+            store.adjustments().put(AdjustmentKeys.CONVERTED, Bytes.utf8("so no older list is read"));
             store.snapshotTo(snapshot);
         }
         return snapshot;

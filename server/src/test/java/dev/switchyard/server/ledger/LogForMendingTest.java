@@ -2,9 +2,10 @@ package dev.switchyard.server.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Sealing;
+import dev.switchyard.core.revision.Order;
+import dev.switchyard.core.revision.Recompute;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
@@ -42,7 +43,7 @@ class LogForMendingTest {
 
         answer(2, List.of());
         assertThat(neededAfterS()).as("the ledger has not had the recompute").isZero();
-        answer(3, List.of(new StaleBackfills.Stale(3, WINDOW, BucketSet.ALL, "v1", "v1-b1", null)));
+        answer(3, List.of(Order.ofRecompute(WINDOW, BucketSet.ALL, new Recompute(3, "v1", "v1-b1", null))));
         assertThat(neededAfterS()).isEqualTo(WINDOW.startS() - 1);
         answer(3, List.of());
         assertThat(neededAfterS()).isEqualTo(Long.MAX_VALUE);
@@ -69,7 +70,7 @@ class LogForMendingTest {
         assertThat(neededAfterS()).as("the ramp has ended").isEqualTo(last.startS() - 1);
 
         candidateSealedS = timeline.timeS();
-        answer(5, List.of(new StaleBackfills.Stale(5, last, BucketSet.ALL, "v2", "v2-b2", "v1")));
+        answer(5, List.of(Order.ofRecompute(last, BucketSet.ALL, new Recompute(5, "v2", "v2-b2", "v1"))));
         assertThat(neededAfterS())
                 .as("a repair that this node has not heard of")
                 .isEqualTo(last.startS() - 1);
@@ -103,7 +104,7 @@ class LogForMendingTest {
         return questions.element();
     }
 
-    private void answer(long epoch, List<StaleBackfills.Stale> stale) {
+    private void answer(long epoch, List<Order> stale) {
         Sealing sealing =
                 new Sealing(Map.of("v1", timeline.timeS(), "v2", candidateSealedS), Map.of(), List.of(), List.of());
         questions

@@ -3,12 +3,13 @@ package dev.switchyard.server.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
+import dev.switchyard.core.revision.Head;
+import dev.switchyard.core.revision.Target;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
@@ -124,8 +125,8 @@ class PartlyRestoredTest {
     /** A recompute is by v1-b2, and a restatement is of the last 6 s. Both are the second cluster's. */
     private static History history(String letters, String state, int restores) {
         String build = state.substring(state.indexOf(':') + 1);
-        List<Restaters.Span> restaters = state.contains("restated")
-                ? List.of(new Restaters.Span(1, 12, 18, build.substring(0, 2), build))
+        List<Head> restaters = state.contains("restated")
+                ? List.of(new Head(1, new Target(12, 18, null), build.substring(0, 2), build))
                 : List.of();
         Epoch first = Epoch.first("v1");
         Timeline founded = new Timeline(List.of(new Timeline.Run(FOUNDED_S, 16)), new Routing(List.of(first)));

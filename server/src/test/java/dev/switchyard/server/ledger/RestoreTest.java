@@ -3,12 +3,6 @@ package dev.switchyard.server.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
-import dev.switchyard.core.adjustment.AdjustmentSlice;
-import dev.switchyard.core.adjustment.InvoiceStanding;
-import dev.switchyard.core.adjustment.LostCorrection;
-import dev.switchyard.core.adjustment.LostCorrections;
-import dev.switchyard.core.adjustment.StaleBackfills;
-import dev.switchyard.core.adjustment.Unfinished;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.BackupRecord.End;
@@ -29,11 +23,22 @@ import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Total;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowView;
+import dev.switchyard.core.revision.Cells;
+import dev.switchyard.core.revision.Flaw;
+import dev.switchyard.core.revision.InvoiceStanding;
+import dev.switchyard.core.revision.Order;
+import dev.switchyard.core.revision.Recompute;
+import dev.switchyard.core.revision.Revise;
+import dev.switchyard.core.revision.RevisionBook;
+import dev.switchyard.core.revision.Target;
+import dev.switchyard.core.revision.Tenants;
+import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
@@ -404,14 +409,14 @@ class RestoreTest {
         Ledger old = withSealedHour();
         Window open = Window.containing(3600, old.state.timeS());
         AdjustmentBlock one = AdjustmentBlock.backfilled(open, "v1", rows()).get(0);
-        backfill =
-                new AdjustmentBlock(1, one.size(), HOUR_S, open, one.bucket(), false, "v1", one.rows(), one.members());
+        backfill = new AdjustmentBlock(
+                1, one.size(), HOUR_S, open, one.bucket(), false, "v1", one.rows(), one.members(), null);
         Ledger fresh = new Ledger(SETTINGS, true, "v2", old.state.timeS() + 60);
         assertThat(fresh.restore(old.backup(), true).done()).isTrue();
         fresh.runUntil(HOUR_S + DAY_S);
 
         assertThat(fresh.read(open).origin()).isEqualTo(Origin.OWN);
-        assertThat(fresh.state.reads().inheritedPosition()).isEqualTo(backfill.lastPosition());
+        assertThat(fresh.state.reads().corrections().inheritedPosition()).isEqualTo(backfill.lastPosition());
     }
 
     @Test
@@ -422,8 +427,8 @@ class RestoreTest {
 
         Window later = new Window(60, HOUR_S + 600);
         AdjustmentBlock one = AdjustmentBlock.backfilled(later, "v1", rows()).get(0);
-        backfill =
-                new AdjustmentBlock(1, one.size(), HOUR_S, later, one.bucket(), false, "v1", one.rows(), one.members());
+        backfill = new AdjustmentBlock(
+                1, one.size(), HOUR_S, later, one.bucket(), false, "v1", one.rows(), one.members(), null);
         assertThat(inheritedThroughS(old, true)).isEqualTo(later.endS() - 1);
     }
 
@@ -497,8 +502,8 @@ class RestoreTest {
         Ledger old = withSealedHour();
         old.runUntil(HOUR_S + 30 * DAY_S);
         AdjustmentBlock one = AdjustmentBlock.backfilled(HOUR, "v1", rows()).get(0);
-        backfill =
-                new AdjustmentBlock(1, one.size(), HOUR_S, HOUR, one.bucket(), false, "v1", one.rows(), one.members());
+        backfill = new AdjustmentBlock(
+                1, one.size(), HOUR_S, HOUR, one.bucket(), false, "v1", one.rows(), one.members(), null);
         Ledger fresh = new Ledger(SETTINGS, true, "v2", HOUR_S + 7200);
         clocksJumped = true;
         assertThat(fresh.restore(old.backup(), false).done()).isTrue();
@@ -510,28 +515,36 @@ class RestoreTest {
     @Test
     void correctionsThatWereUnfinishedInTheBackupStaySoUntilTheyAreAbandoned() throws IOException {
         Ledger old = withSealedHour();
-        StaleBackfills.Stale stale =
-                new StaleBackfills.Stale(3, MINUTE, BucketSet.of(IntStream.of(7)), "v1", "v1-b1", null);
-        new Unfinished(List.of(new Unfinished.Span(HOUR.startS(), HOUR.endS(), 0)), List.of(stale))
-                .restoreTo(old.store.adjustments());
+        Order stale = Order.ofRecompute(MINUTE, BucketSet.of(IntStream.of(7)), new Recompute(3, "v1", "v1-b1", null));
+        Order torn = new Order(Target.of(HOUR), Cells.of(HOUR, Tenants.ALL), null, 0L, Order.State.OPEN);
+        new RevisionBook(
+                        SETTINGS,
+                        old.store.adjustments(),
+                        new RevisionBook.Ledger(() -> 0, () -> Routing.EMPTY, () -> 0, Map::of))
+                .restore(new Unfinished(List.of(torn, stale), List.of()));
+        old.restart();
         Ledger fresh = new Ledger(SETTINGS, true, "v1", HOUR_S + 7200);
         assertThat(fresh.restore(old.backup(), true).refusal()).contains("restating had not finished");
 
         assertThat(fresh.restore(old.backup(), false).done()).isTrue();
         fresh.restart();
 
-        assertThat(Unfinished.in(fresh.store.adjustments())).isEqualTo(Unfinished.in(old.store.adjustments()));
-        assertThat(fresh.state.reads().staleBackfills()).singleElement().matches(each -> !each.canBeMended());
-        List<AdjustmentSlice> abandon = List.of(LostCorrections.abandoning(HOUR.startS(), HOUR.endS()));
-        fresh.state.apply(new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), null, abandon).encode());
-        assertThat(Unfinished.in(fresh.store.adjustments()).any()).isFalse();
+        assertThat(fresh.state.reads().corrections().unfinished())
+                .isEqualTo(old.state.reads().corrections().unfinished());
+        assertThat(fresh.state.reads().corrections().unfinished().orders())
+                .hasSize(2)
+                .noneMatch(Order::needsMending);
+        List<Revise> abandon = List.of(new Revise.Abandon(new Revise.Asked(Target.of(HOUR), "", 1)));
+        fresh.state.apply(new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), null, List.of(), abandon)
+                .encode());
+        assertThat(fresh.state.reads().corrections().unfinished().any()).isFalse();
 
         Ledger third = new Ledger(SETTINGS, true, "v1", HOUR_S + 7300);
         assertThat(third.restore(fresh.backup(), false).done()).isTrue();
-        assertThat(Unfinished.in(third.store.adjustments()).lost())
+        assertThat(third.state.reads().corrections().unfinished().flaws())
                 .as("a further restore keeps the mark")
-                .extracting(LostCorrection::cause)
-                .containsExactlyInAnyOrder(LostCorrection.Cause.RESTATEMENT, LostCorrection.Cause.RECOMPUTE);
+                .extracting(Flaw::cause)
+                .containsExactlyInAnyOrder(Flaw.Cause.RESTATEMENT, Flaw.Cause.RECOMPUTE);
     }
 
     @Test
@@ -631,7 +644,7 @@ class RestoreTest {
                             history,
                             adjustedThrough,
                             logsAhead,
-                            Unfinished.in(store.adjustments())),
+                            state.reads().corrections().unfinished()),
                     out);
             if (backfill != null) {
                 BackupFormat.writeFrame(new BackupRecord.Adjusted(backfill), out);

@@ -61,9 +61,7 @@ public final class AdjustmentsAreExact {
                 "adjustments of %s were recorded, though a patch had replaced one of those builds",
                 slice.basis().builds());
         int partition = slice.basis().partition();
-        if (partition < 0) {
-            return;
-        }
+
         Map<Cell, List<Adjustment>> made =
                 ledger.reads().adjustments().page(before, null, Integer.MAX_VALUE).adjustments().stream()
                         .collect(Collectors.groupingBy(each -> new Cell(
@@ -100,7 +98,7 @@ public final class AdjustmentsAreExact {
         Set<String> deployed = decisions.state().config().builds().keySet();
         Set<String> billers = new HashSet<>(deployed.contains(owner) ? Set.of() : decisions.bases());
         billers.add(owner);
-        List<Restatements.Attempt> restating = restatements.touching(cell.window, Long.MAX_VALUE);
+        List<Restatements.Attempt> restating = restatements.touching(cell.window, cell.tenant, Long.MAX_VALUE);
         restating.forEach(attempt -> billers.add(attempt.version));
         GuardTerms guard = decisions.epochOf(cell.window).guard();
         if (guard != null && guard.candidate().equals(owner)) {

@@ -21,6 +21,7 @@ import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.GroupId;
@@ -124,8 +125,7 @@ public final class Referee {
         } else if (group.equals(GroupId.CONTROL)) {
             decided(ControlEntry.read(new Decoder(entry)));
         } else {
-            noteHolds(group, entry);
-            apply(group, entry);
+            applyNotingHolds(group, entry);
             followChanges();
         }
     }
@@ -145,41 +145,64 @@ public final class Referee {
     /** An entry's parts apply in their order, so it can be taken apart to see what each slice of adjustments does. */
     private void apply(GroupId group, Bytes bytes) {
         LedgerEntry whole = LedgerEntry.decode(bytes);
+        long first = ledger.reads().adjustments().newest();
         if (whole.adjustments().isEmpty()) {
             ledger(group).apply(bytes);
-            return;
-        }
-        ledger.apply(new LedgerEntry(
-                        0, whole.advance(), whole.commits(), whole.reports(), whole.root(), whole.expire(), null)
-                .encode());
-        for (AdjustmentSlice slice : whole.adjustments()) {
-            long before = ledger.reads().adjustments().newest();
-            ledger.apply(new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), null, List.of(slice))
+        } else {
+            ledger.apply(new LedgerEntry(
+                            0, whole.advance(), whole.commits(), whole.reports(), whole.root(), whole.expire(), null)
                     .encode());
-            ledger.reads()
-                    .adjustments()
-                    .blocksAfter(before)
-                    .forEach(block -> world.note((block.restated() ? "restated " : "backfilled ") + block.window()
-                            + " with " + block.version() + ": " + Row.merged(List.of(block.rows()))));
-            adjustments.offered(slice, before);
+            for (AdjustmentSlice slice : whole.adjustments()) {
+                long before = ledger.reads().adjustments().newest();
+                ledger.apply(new LedgerEntry(
+                                0, null, List.of(), List.of(), List.of(), List.of(), null, List.of(slice), List.of())
+                        .encode());
+                adjustments.offered(slice, before);
+            }
+            ledger.apply(new LedgerEntry(
+                            0,
+                            null,
+                            List.of(),
+                            List.of(),
+                            List.of(),
+                            List.of(),
+                            whole.restore(),
+                            List.of(),
+                            whole.revisions())
+                    .encode());
         }
-        if (whole.restore() != null) {
-            ledger.apply(
-                    new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), whole.restore()).encode());
-        }
+        ledger.reads()
+                .adjustments()
+                .blocksAfter(first)
+                .forEach(block -> world.note((block.restated() ? "restated " : "backfilled ") + block.window()
+                        + " with " + block.version() + ": " + Row.merged(List.of(block.rows()))));
     }
 
-    private void noteHolds(GroupId group, Bytes entry) {
+    private void applyNotingHolds(GroupId group, Bytes entry) {
         Advance advance =
                 group.equals(GroupId.LEDGER) ? LedgerEntry.decode(entry).advance() : null;
-        if (advance != null
-                && !advance.epochs().isEmpty()
-                && advance.joins(ledger.timeS(), ledger.reads().summary().epoch())) {
-            decisions.builds.ledgerReaches(
-                    advance.lastEpoch(),
-                    world.nowMs(),
-                    () -> books.windows().filter(pastRecomputing()).collect(Collectors.toSet()));
+        long known = ledger.reads().epoch();
+        if (advance == null || advance.epochs().isEmpty() || !advance.joins(ledger.timeS(), known)) {
+            apply(group, entry);
+            return;
         }
+        // One entry may carry a release and the next hold. Windows seal between the two, which shows only afterwards.
+        noteHolds(advance.epochs().stream()
+                .filter(epoch -> epoch.number() > known
+                        && epoch.order() != null
+                        && epoch.order().kind() == LedgerOrder.Kind.RELEASE)
+                .mapToLong(Epoch::number)
+                .findFirst()
+                .orElse(advance.lastEpoch()));
+        apply(group, entry);
+        noteHolds(advance.lastEpoch());
+    }
+
+    private void noteHolds(long throughEpoch) {
+        decisions.builds.ledgerReaches(
+                throughEpoch,
+                world.nowMs(),
+                () -> books.windows().filter(pastRecomputing()).collect(Collectors.toSet()));
     }
 
     /** While a restore is awaited no window says that it is sealed, but they seal all the same. */

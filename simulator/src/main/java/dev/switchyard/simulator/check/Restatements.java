@@ -1,5 +1,6 @@
 package dev.switchyard.simulator.check;
 
+import dev.switchyard.core.revision.Target;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.world.World;
@@ -11,12 +12,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The restatements that operators have asked for, and what they were told. It knows nothing of how the ledger keeps them. */
 public final class Restatements {
     /** One request, from its arrival at a node. */
     public final class Attempt {
         final String version;
+        private final @Nullable String tenant;
         final Map<String, String> job;
         private final long beganMs = world.nowMs();
 
@@ -25,12 +28,13 @@ public final class Restatements {
 
         private long endedMs = Long.MAX_VALUE;
         private boolean done;
-        private boolean onlyBackfills;
+        boolean onlyBackfills;
 
-        private Attempt(Window asked, String version, Map<String, String> job) {
+        private Attempt(Target asked, String version, Map<String, String> job) {
             this.version = version;
             this.job = job;
-            spans = widenings(asked);
+            tenant = asked.tenant();
+            spans = widenings(asked.span());
         }
 
         /** @param leftOut the windows that it reports to lie only partly in its span */
@@ -77,27 +81,28 @@ public final class Restatements {
         this.settings = settings;
     }
 
-    public Attempt began(Window span, String version, Map<String, String> job) {
-        Attempt attempt = new Attempt(span, version, job);
+    public Attempt began(Target asked, String version, Map<String, String> job) {
+        Attempt attempt = new Attempt(asked, version, job);
         attempts.add(attempt);
         return attempt;
     }
 
     /** For {@code restate --later-backfills}, which changes no total. */
-    public void handedOver(Window span, String version, Map<String, String> job) {
-        began(span, version, job).onlyBackfills = true;
+    public void handedOver(Target asked, String version, Map<String, String> job) {
+        began(asked, version, job).onlyBackfills = true;
     }
 
-    /** Those that may have touched the span by then. */
-    List<Attempt> touching(Window span, long byMs) {
+    /** Those that may have touched the tenant's rows in the span by then. */
+    List<Attempt> touching(Window span, String tenant, long byMs) {
         return attempts.stream()
                 .filter(attempt -> attempt.beganMs <= byMs && attempt.mayOverlap(span))
+                .filter(attempt -> attempt.tenant == null || attempt.tenant.equals(tenant))
                 .toList();
     }
 
     /** Each order in which restatements of the span can have taken effect for a read; none if there are too many. One that is in doubt counts wholly or not at all. */
-    Collection<List<Applied>> orders(Window span, During read, int most) {
-        List<Attempt> all = touching(span, read.endedMs()).stream()
+    Collection<List<Applied>> orders(Window span, String tenant, During read, int most) {
+        List<Attempt> all = touching(span, tenant, read.endedMs()).stream()
                 .filter(each -> !each.onlyBackfills)
                 .toList();
         Set<Step> steps = Set.of(new Step(List.of(), all));

@@ -27,7 +27,7 @@ record RightTotals(
     /** One for each order that is possible, in this cluster and those before it. None if there are too many. */
     static List<RightTotals> all(Books books, String tenant, Window span, During read, long recomputedByMs) {
         Books.Backup backup = books.restoredFrom;
-        Collection<List<Restatements.Applied>> orders = books.restatements.orders(span, read, MOST_CASES);
+        Collection<List<Restatements.Applied>> orders = books.restatements.orders(span, tenant, read, MOST_CASES);
         if (backup == null) {
             return orders.stream()
                     .map(order -> new RightTotals(books, tenant, read, recomputedByMs, order, null))
@@ -108,11 +108,11 @@ record RightTotals(
         return all;
     }
 
-    /** A restatement that is in doubt may have taken the window's backfills over, though it has changed nothing else. */
+    /** Only {@code restate --later-backfills} takes a window's backfills over and changes nothing else. */
     private Outcomes billed(Usage event, Window window, @Nullable Map<String, String> restatedWith) {
         List<Map<String, String>> jobs = new ArrayList<>();
-        for (Restatements.Attempt attempt : books.restatements.touching(window, read.endedMs())) {
-            if (attempt.mayCover(window) && !attempt.isCertainFor(read)) {
+        for (Restatements.Attempt attempt : books.restatements.touching(window, tenant, read.endedMs())) {
+            if (attempt.mayCover(window) && attempt.onlyBackfills) {
                 jobs.add(attempt.job);
             }
         }

@@ -2,13 +2,13 @@ package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.BackfillCursor;
-import dev.switchyard.core.adjustment.BackfillStanding;
 import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.partition.PartitionState;
+import dev.switchyard.core.revision.BackfillStanding;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.timeline.Timeline;
@@ -70,12 +70,6 @@ final class BackfillHost implements Backfiller.Host {
         return () -> waiting.higherKey(recorded.of(bucket.getAsInt()).serial()) == null;
     }
 
-    /** Likewise for all the buckets that are not held. */
-    BooleanSupplier arePassed() {
-        NavigableMap<Long, Long> waiting = new TreeMap<>(state.unrecordedBackfills());
-        return () -> waiting.higherKey(recorded.serial()) == null;
-    }
-
     List<WaitingBackfills> waiting() {
         return WaitingBackfills.merged(
                 state.unrecordedBackfills().tailMap(recorded.wholeThrough(), false).entrySet().stream()
@@ -118,9 +112,9 @@ final class BackfillHost implements Backfiller.Host {
     @Override
     public void compute(BackfillRun run, Consumer<List<Commit>> rows, Consumer<OptionalInt> failed) {
         node.machine.after(world.chance(0.9) ? world.hopMs() : world.between(0, 4000), () -> {
-            Build build = run.restated() == null
+            Build build = run.head() == null
                     ? node.build(run.version())
-                    : node.config().keptBuilds().get(run.restated().build());
+                    : node.config().keptBuilds().get(run.head().build());
             List<Commit> chunks = build == null ? null : rowsOf(run, build);
             if (chunks == null) {
                 failed.accept(OptionalInt.empty());
@@ -183,7 +177,7 @@ final class BackfillHost implements Backfiller.Host {
                 new LedgerReplica.Question<>(
                         Offer.of(slice),
                         reads -> false,
-                        reads -> reads.adjustments().standing(slice.basis().partition())),
+                        reads -> reads.backfillStanding(slice.basis().partition())),
                 answer,
                 failed);
     }

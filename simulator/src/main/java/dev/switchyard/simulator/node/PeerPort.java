@@ -74,11 +74,6 @@ final class PeerPort implements LedLogs {
         return withBackfills(log, backfills -> within(patience.toMillis(), backfills.areRecorded(bucket)));
     }
 
-    @Override
-    public CompletableFuture<Boolean> hasPassed(int log, Duration patience) {
-        return withBackfills(log, backfills -> within(patience.toMillis(), backfills.arePassed()));
-    }
-
     private CompletableFuture<Boolean> within(long leftMs, BooleanSupplier done) {
         return done.getAsBoolean() || leftMs <= 0
                 ? CompletableFuture.completedFuture(done.getAsBoolean())

@@ -3,6 +3,7 @@ package dev.switchyard.system.connect;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;
@@ -93,6 +94,11 @@ class LateAdditionInvoicesTest {
 
     private static void assertRefusesInvoices(TestCluster cluster, Instant from) {
         Instant to = from.plusSeconds(2);
+        for (String query : List.of("", "?tenant=acme")) {
+            JsonNode window = cluster.api().get("/v1/windows/2s/" + from + query, JsonNode.class);
+            assertThat(window.get("status").asText()).isEqualTo("incomplete");
+            assertThat(window.get("sealed").asBoolean()).isFalse();
+        }
         assertThatThrownBy(() -> cluster.api().usage("acme", 2, from, to)).hasMessageContaining("may lack additions");
         assertThat(cluster.run("export", "--from", from, "--to", to).exits(1).stderr())
                 .contains("may lack additions");

@@ -662,7 +662,7 @@ class PostgresSinkTest {
     }
 
     @Test
-    void aRestatementThatFailsHalfWayIsNotCopiedUntilItIsAbandoned() throws IOException {
+    void aRestatementThatFailsHalfWayIsNeverCopied() throws IOException {
         Instant from = Instant.ofEpochSecond(Instant.now().getEpochSecond() / 600 * 600 - 7200);
         Instant to = from.plusSeconds(600);
         backfill("halved", from, 1);
@@ -676,14 +676,7 @@ class PostgresSinkTest {
 
         CLUSTER.done(restate);
         sink(CLUSTER, "halved").exits(0);
-        assertThat(inView("halved")).containsExactly("2 12", "4 12");
-        assertThat(missed("halved", to.minusSeconds(1))).containsExactly("2 uncorrected", "4 uncorrected");
-        assertNoInvoice("halved", from, to, "uncorrected");
-        assertThat(postgres.sql(invoice("halved", from.minusSeconds(600), from)))
-                .isEmpty();
 
-        CLUSTER.done("restate", "--from", from, "--to", to, "--with", "v1");
-        sink(CLUSTER, "halved").exits(0);
         assertThat(inView("halved")).containsExactly("2 11", "4 11");
         assertThat(missed("halved", to.minusSeconds(1))).isEmpty();
         assertThat(postgres.sql(invoice("halved", from, to))).containsExactly("11");

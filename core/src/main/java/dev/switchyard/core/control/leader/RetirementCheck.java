@@ -49,11 +49,11 @@ final class RetirementCheck {
     private static @Nullable String mending(
             Routing routing, String version, Map<String, Build> deployed, LedgerSummary ledger) {
         return ledger.toMend().stream()
-                .filter(stale -> stale.menders(deployed, routing).stream()
+                .filter(order -> order.menders(deployed, routing).stream()
                         .anyMatch(share -> share.version().equals(version)))
-                .map(stale ->
+                .map(order ->
                         "%s has yet to restate the backfills of the recomputed window %s; try again once that has sealed and they are done"
-                                .formatted(version, stale.window()))
+                                .formatted(version, order.target().span()))
                 .findFirst()
                 .orElse(null);
     }

@@ -1,6 +1,6 @@
 package dev.switchyard.core.ledger.reply;
 
-import dev.switchyard.core.adjustment.StaleBackfills;
+import dev.switchyard.core.revision.Order;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Window;
 import java.util.List;
@@ -22,7 +22,7 @@ public record LedgerSummary(
         List<WindowState> recent,
         List<Comparison> comparisons,
         Sealing sealing,
-        List<StaleBackfills.Stale> toMend,
+        List<Order> toMend,
         long ignoredCommits,
         long refusedCommits,
         Memory memory) {

@@ -12,9 +12,24 @@ import org.jspecify.annotations.Nullable;
  * A read of one window in its compact form, as it travels from the ledger's leader to the node that was asked.
  *
  * @param header null while pending, and once expired
+ * @param mayLackAdditions whether a job that has added too late computed some of the rows that were asked for
  */
 public record WindowRows(
-        Window window, @Nullable WindowHeader header, boolean expired, Origin origin, List<Bytes> blocks) {
+        Window window,
+        @Nullable WindowHeader header,
+        boolean expired,
+        Origin origin,
+        List<Bytes> blocks,
+        boolean mayLackAdditions) {
+    public WindowRows(
+            Window window, @Nullable WindowHeader header, boolean expired, Origin origin, List<Bytes> blocks) {
+        this(window, header, expired, origin, blocks, false);
+    }
+
+    public WindowRows lackingAdditions() {
+        return new WindowRows(window, header, expired, origin, blocks, true);
+    }
+
     /** The root's read, completed by the shards' rows as of its header. */
     public WindowRows withParts(List<WindowRows> parts) {
         return parts.stream().anyMatch(WindowRows::expired)
@@ -29,7 +44,7 @@ public record WindowRows(
     }
 
     private WindowRows withBlocks(List<Bytes> others) {
-        return new WindowRows(window, header, expired, origin, others);
+        return new WindowRows(window, header, expired, origin, others, mayLackAdditions);
     }
 
     /** It must have its owners if it is final. */
@@ -42,7 +57,10 @@ public record WindowRows(
         if (header != null) {
             header.write(out);
         }
-        out.putBoolean(expired).putString(origin.name()).putList(blocks, out::putBytes);
+        out.putBoolean(expired)
+                .putString(origin.name())
+                .putList(blocks, out::putBytes)
+                .putBoolean(mayLackAdditions);
     }
 
     public static WindowRows read(Decoder in) {
@@ -51,6 +69,7 @@ public record WindowRows(
                 in.getBoolean() ? WindowHeader.read(in) : null,
                 in.getBoolean(),
                 Origin.valueOf(in.getString()),
-                in.getList(Decoder::getBytes));
+                in.getList(Decoder::getBytes),
+                in.getBoolean());
     }
 }

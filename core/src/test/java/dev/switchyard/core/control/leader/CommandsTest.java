@@ -3,7 +3,6 @@ package dev.switchyard.core.control.leader;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.Grant;
@@ -11,6 +10,8 @@ import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.core.control.leader.Status.VersionState;
+import dev.switchyard.core.revision.Order;
+import dev.switchyard.core.revision.Recompute;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.worker.Build;
@@ -94,7 +95,7 @@ class CommandsTest {
         rig.done(Command.RampStart.of("v2", List.of(50.0, 100.0), 20, false));
         rig.runUntil(() -> !rig.buckets("v2").isEmpty());
         Window guarded = new Window(10, rig.state.timeline().routing().newest().effectiveFromS());
-        rig.toMend.add(new StaleBackfills.Stale(5, guarded, BucketSet.ALL, "v2", "v2-b1", null));
+        rig.toMend.add(Order.ofRecompute(guarded, BucketSet.ALL, new Recompute(5, "v2", "v2-b1", null)));
         rig.run(300);
         assertThat(rig.refused(new Command.Retire("v1"))).contains("backfills");
         rig.toMend.clear();

@@ -2,7 +2,6 @@ package dev.switchyard.core.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.core.adjustment.StaleBackfills;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.ControlEntry;
@@ -22,6 +21,7 @@ import dev.switchyard.core.ledger.reply.Breach;
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Sealing;
+import dev.switchyard.core.revision.Order;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
@@ -96,7 +96,7 @@ final class Rig {
     final Map<Lane, Long> frozenAtS = new HashMap<>();
     final Deque<Bytes> uncommitted = new ArrayDeque<>();
     final List<Comparison> comparisons = new ArrayList<>();
-    final List<StaleBackfills.Stale> toMend = new ArrayList<>();
+    final List<Order> toMend = new ArrayList<>();
     final long[] traffic = new long[Partitioner.BUCKETS];
     BiFunction<String, WorkerReport, WorkerReport> worker = (node, healthy) -> healthy;
     /** For the nodes that are not in {@link #strains}. */

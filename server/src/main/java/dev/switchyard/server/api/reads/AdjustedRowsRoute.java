@@ -38,7 +38,7 @@ public final class AdjustedRowsRoute {
 
     public Route route(RowReads reads) {
         return Route.get("/v1/windows/{size}/{start}/adjusted-rows", Access.READ, request -> read(request, reads))
-                .withQuery("tenant", "buckets", "windows", "most_bytes", "incomplete");
+                .withQuery("tenant", "buckets", "windows", "most_bytes", "incomplete", "through");
     }
 
     private CompletableFuture<Response> read(Request request, RowReads reads) {
@@ -53,6 +53,7 @@ public final class AdjustedRowsRoute {
                 window.startS(),
                 window.startS() + window.sizeS() * request.number("windows", 1, MAX_WINDOWS, 1));
         long mostBytes = request.number("most_bytes", 0, Long.MAX_VALUE, Long.MAX_VALUE);
+        long throughPosition = request.number("through", 0, Long.MAX_VALUE, Long.MAX_VALUE);
         boolean incomplete = request.flag("incomplete");
         CompletableFuture<Tiling> tiled = incomplete
                 ? partlyRestored.tile(List.of(all))
@@ -61,8 +62,7 @@ public final class AdjustedRowsRoute {
                         ledger::adjustmentsOf,
                         tiling,
                         rows,
-                        Long.MAX_VALUE,
-                        block -> {},
+                        throughPosition,
                         () -> new Problem(413, "too many restated rows: ask for fewer buckets or windows"))
                 .thenCompose(found -> reads.answer(
                         request,

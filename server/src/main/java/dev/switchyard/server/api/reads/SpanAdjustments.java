@@ -56,17 +56,15 @@ final class SpanAdjustments {
     /**
      * @param ledger gives a span's first page
      * @param throughPosition {@link Long#MAX_VALUE} for all that there are at the first page
-     * @param witness sees each block once
      */
     static CompletableFuture<SpanAdjustments> survey(
             Function<AdjustmentSpan, CompletableFuture<AdjustmentSpan.Page>> ledger,
             Tiling tiling,
             Selection rows,
             long throughPosition,
-            Consumer<AdjustmentBlock> witness,
             Supplier<Problem> tooManyReplaced) {
         SpanAdjustments found = new SpanAdjustments(ledger, tiling, rows, throughPosition, tooManyReplaced);
-        return found.fetch(witness.andThen(found::note), Runnable::run).thenApply(done -> found);
+        return found.fetch(found::note, Runnable::run).thenApply(done -> found);
     }
 
     private void note(AdjustmentBlock block) {

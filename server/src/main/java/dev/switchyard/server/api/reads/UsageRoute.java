@@ -1,8 +1,7 @@
 package dev.switchyard.server.api.reads;
 
-import dev.switchyard.core.adjustment.InvoiceCheck;
-import dev.switchyard.core.adjustment.InvoiceStanding;
 import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.CalendarPeriod;
 import dev.switchyard.protocol.Durations;
@@ -135,14 +134,11 @@ public final class UsageRoute {
         Function<Boolean, CompletableFuture<Response>> read =
                 awaits -> (awaits ? awaitBackfills(tenant) : CompletableFuture.completedFuture(true))
                         .thenCompose(recorded -> ledger.invoiceStanding(new InvoiceStanding.Query(tenant, runs)))
-                        .thenCompose(standing -> {
-                            InvoiceCheck check = new InvoiceCheck(standing);
-                            return adjustments(tenant, tiling, standing.position(), check)
-                                    .thenCompose(found -> reads.answer(
-                                            request,
-                                            () -> query.apply(
-                                                    new UsageTotals(group, found, found.newRows(), check, awaits))));
-                        });
+                        .thenCompose(standing -> adjustments(tenant, tiling, standing.position())
+                                .thenCompose(found -> reads.answer(
+                                        request,
+                                        () -> query.apply(
+                                                new UsageTotals(group, found, found.newRows(), standing, awaits)))));
         // This node's log time only saves a second read: it may be behind the ledger's.
         boolean seemsSealed =
                 !runs.isEmpty() && runs.get(runs.size() - 1).toS() + settings.latenessS() < logTimeS.getAsLong();
@@ -164,19 +160,17 @@ public final class UsageRoute {
         });
     }
 
-    private CompletableFuture<SpanAdjustments> adjustments(
-            String tenant, Tiling tiling, long throughPosition, InvoiceCheck check) {
+    private CompletableFuture<SpanAdjustments> adjustments(String tenant, Tiling tiling, long throughPosition) {
         return SpanAdjustments.survey(
                 ledger::adjustmentsOf,
                 tiling,
                 Selection.of(tenant),
                 throughPosition,
-                check::note,
                 () -> Problem.badRequest(
                         "this span has more restated rows than one call reads; ask for a shorter one"));
     }
 
-    private static WindowRun span(Request request, long sizeS) {
+    static WindowRun span(Request request, long sizeS) {
         CalendarPeriod named = namedPeriod(request);
         long fromS = boundaryS("from", named == null ? request.time("from") : named.from(), sizeS);
         long toS = boundaryS("to", named == null ? request.time("to") : named.to(), sizeS);

@@ -1,9 +1,8 @@
 package dev.switchyard.server.api.reads;
 
-import dev.switchyard.core.adjustment.InvoiceCheck;
-import dev.switchyard.core.adjustment.LostCorrection;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.spill.PageCursor;
 import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.core.spill.Source;
@@ -17,7 +16,11 @@ import java.util.concurrent.Executor;
 
 /** One tenant's sum over many windows, in one group of a sorter, and its adjusted sum in the next. */
 record UsageTotals(
-        int group, SpanAdjustments adjustments, AdjustedRows adjusted, InvoiceCheck check, boolean backfillsAwaited) {
+        int group,
+        SpanAdjustments adjustments,
+        AdjustedRows adjusted,
+        InvoiceStanding standing,
+        boolean backfillsAwaited) {
     static final String PENDING = "pending";
 
     record Overall(String status, boolean sealed) {
@@ -49,23 +52,22 @@ record UsageTotals(
         if (!ofWindows.sealed()) {
             return unsealed(ofWindows.status());
         }
-        if (!backfillsAwaited || check.predatesSealing()) {
+        if (!backfillsAwaited || !standing.sealed()) {
             throw new BackfillsUnchecked();
         }
-        String awaited = check.awaited();
+        String awaited = standing.awaited();
         if (awaited != null) {
             throw new Problem(503, awaited);
         }
-        LostCorrection lost = check.lost();
-        if (lost != null && !incompleteWanted) {
-            throw new Problem(410, lost.describe() + ". Add incomplete=true to read what there is");
+        if (!standing.flaws().isEmpty() && !incompleteWanted) {
+            throw new Problem(410, standing.flaws().get(0) + ". Add incomplete=true to read what there is");
         }
-        return lost == null ? ofWindows : new Overall("incomplete", false);
+        return standing.flaws().isEmpty() ? ofWindows : new Overall("incomplete", false);
     }
 
     /** Nobody invoices from it, so a total that may be short is marked, and not refused. */
     Overall unsealed(String status) {
-        return new Overall(check.lost() == null || status.equals(PENDING) ? status : "incomplete", false);
+        return new Overall(standing.flaws().isEmpty() || status.equals(PENDING) ? status : "incomplete", false);
     }
 
     void add(Window window, Bytes block, RowSorter sorter) {

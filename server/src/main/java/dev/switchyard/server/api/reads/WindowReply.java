@@ -26,8 +26,10 @@ final class WindowReply {
             return json.objectWith(
                     out -> writeStatus(out, read.rows().window().startS(), UsageTotals.PENDING), Source.empty());
         }
+        boolean incomplete =
+                read.rows().origin() == Origin.INCOMPLETE || read.rows().mayLackAdditions();
         return json.objectWith(
-                out -> writeHeader(out, header, read.rows().origin(), traced),
+                out -> writeHeader(out, header, incomplete, traced),
                 json.array(
                         "totals",
                         json.rows(
@@ -41,12 +43,12 @@ final class WindowReply {
     }
 
     /** @param traced whether to list the amendments and builds, of which a month of windows would be mostly made */
-    private static void writeHeader(JsonGenerator out, WindowHeader header, Origin origin, boolean traced)
+    private static void writeHeader(JsonGenerator out, WindowHeader header, boolean incomplete, boolean traced)
             throws IOException {
-        writeStatus(out, header.window().startS(), origin == Origin.INCOMPLETE ? "incomplete" : "final");
+        writeStatus(out, header.window().startS(), incomplete ? "incomplete" : "final");
         out.writeNumberField("version", header.version());
-        out.writeBooleanField("sealed", header.sealed() && origin != Origin.INCOMPLETE);
-        if (origin == Origin.INCOMPLETE) {
+        out.writeBooleanField("sealed", header.sealed() && !incomplete);
+        if (incomplete) {
             out.writeBooleanField("settled", header.sealed());
         }
         out.writeStringField("as_of", Instant.ofEpochSecond(header.asOfS()).toString());

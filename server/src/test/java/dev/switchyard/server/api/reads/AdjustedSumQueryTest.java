@@ -93,7 +93,6 @@ class AdjustedSumQueryTest {
                         Tiling.of(List.of(SPAN)),
                         Selection.ALL,
                         Long.MAX_VALUE,
-                        block -> {},
                         () -> Problem.badRequest("too many"))
                 .join();
         return new AdjustedSumQuery(

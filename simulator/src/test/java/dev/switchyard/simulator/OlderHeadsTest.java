@@ -4,20 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentBook;
+import dev.switchyard.core.adjustment.AdjustmentKeys;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
-import dev.switchyard.core.adjustment.BackfillStanding;
-import dev.switchyard.core.adjustment.RestatedSpans;
-import dev.switchyard.core.adjustment.Restaters;
 import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerState;
-import dev.switchyard.core.rows.RowKey;
+import dev.switchyard.core.revision.BackfillStanding;
+import dev.switchyard.core.revision.Head;
+import dev.switchyard.core.revision.Target;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.job.Aggregate;
-import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -25,12 +25,11 @@ import dev.switchyard.simulator.node.MemorySealedStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Release 0.3 left only adjustments to say who restated a window. */
-class OlderRestatersTest {
+class OlderHeadsTest {
     private static final long NOW_S = 1_800_000_000;
     private static final Settings SETTINGS = Settings.of(List.of(60L, 3600L), 900, 1, 1, 1);
     private static final Map<String, BucketSet> V1 = Map.of("v1", BucketSet.ALL);
@@ -38,8 +37,7 @@ class OlderRestatersTest {
     private static final Window MINUTE = new Window(60, HOUR.startS());
     private static final Window NEXT_HOUR = new Window(3600, HOUR.endS());
 
-    private final MemorySealedStore store = new MemorySealedStore();
-    private final LedgerState ledger = newLedger();
+    private final LedgerState ledger = newLedger(new MemorySealedStore());
     private Timeline timeline = Timeline.EMPTY.withEpoch(V1, Map.of(), SETTINGS).withTick(NOW_S);
     private long position;
 
@@ -48,9 +46,19 @@ class OlderRestatersTest {
         apply(List.of(restated(MINUTE, "v2"), restated(HOUR, "v2"), restated(MINUTE, "v3")));
 
         assertThat(restatersOf(ledger, MINUTE, HOUR, NEXT_HOUR)).containsExactly("v3", "v2", "none");
-        assertThat(ledger.reads().adjustments().standing(0).restatements())
+        assertThat(Head.newestNumber(ledger.reads().corrections().heads()))
                 .as("which the backfills in that log say")
                 .isZero();
+    }
+
+    @Test
+    void aWindowBetweenTwoOfOneRunHasNoKnownBuildSoItsOwnerDoesNotBillIt() {
+        apply(List.of(restated(HOUR, "v2"), restated(new Window(3600, NEXT_HOUR.endS()), "v2")));
+
+        assertThat(Head.of(
+                        Target.of(NEXT_HOUR), ledger.reads().backfillStanding(0).heads()))
+                .map(Head::build)
+                .hasValue("v2+unknown");
     }
 
     @Test
@@ -61,53 +69,55 @@ class OlderRestatersTest {
                 LedgerOrder.hold("v1", NOW_S, "v1-b1", null, null, new LedgerOrder.Reach(0, 0, true, 0, null));
         timeline = timeline.withEpoch(V1, Map.of(), null, hold.replacement(NOW_S, Map.of("v1", NOW_S)), SETTINGS);
         apply(List.of());
+        MemorySealedStore store = new MemorySealedStore();
         AdjustmentBook older = new AdjustmentBook(store.adjustments());
-        Stream.of(
-                        restated(HOUR, "v2"),
-                        restated(recomputed, "v1"),
-                        RestatedSpans.beginningAPiece(NEXT_HOUR.startS(), NEXT_HOUR.endS()),
-                        restated(NEXT_HOUR, "v3"))
-                .forEach(slice -> older.take(slice, NOW_S, 0));
+        Stream.of(block(HOUR, "v2"), block(recomputed, "v1"), block(NEXT_HOUR, "v3"))
+                .forEach(block -> older.add(block, NOW_S, 0));
+        byte[] listed = AdjustmentKeys.olderSpan(NEXT_HOUR.startS());
+        store.adjustments()
+                .put(
+                        listed,
+                        new Encoder()
+                                .putSigned(NEXT_HOUR.startS())
+                                .putSigned(NEXT_HOUR.endS())
+                                .bytes());
         List<Bytes> snapshot = new ArrayList<>();
         ledger.write(frame -> snapshot.add(Bytes.of(frame.copy())));
 
-        LedgerState upgraded = newLedger();
+        LedgerState upgraded = newLedger(store);
         upgraded.read(snapshot.iterator()::next);
 
         assertThat(restatersOf(upgraded, MINUTE, HOUR, NEXT_HOUR, recomputed))
                 .containsExactly("v2", "v2", "none", "none");
     }
 
-    private LedgerState newLedger() {
+    private LedgerState newLedger(MemorySealedStore store) {
         return new LedgerState(SETTINGS, GroupId.LEDGER, false, store, alarm -> {
             throw new AssertionError(alarm);
         });
     }
 
     private void apply(List<AdjustmentSlice> slices) {
-        ledger.apply(new LedgerEntry(0, timeline.after(0, 0), List.of(), List.of(), List.of(), List.of(), null, slices)
+        ledger.apply(new LedgerEntry(
+                        0, timeline.after(0, 0), List.of(), List.of(), List.of(), List.of(), null, slices, List.of())
                 .encode());
     }
 
     private AdjustmentSlice restated(Window window, String version) {
-        Bytes series = new RowKey("m", Aggregate.SUM, new TreeMap<>(), null).seriesOf("acme");
-        RowTable row = new RowTable();
-        row.add(series.array(), series.offset(), series.length(), 1, new Amount().set(7, 0));
-        List<AdjustmentBlock> blocks = AdjustmentBlock.restated(window, version, new RowTable(), row);
-        return AdjustmentSlice.cut(
-                        AdjustmentSlice.Basis.restating(position++, Map.of()),
-                        1,
-                        blocks,
-                        Bytes.EMPTY,
-                        AdjustmentSlice.MAX_BYTES)
+        return OlderSlices.restating(0, position++, List.of(block(window, version)))
+                .get(0);
+    }
+
+    private static AdjustmentBlock block(Window window, String version) {
+        return AdjustmentBlock.restated(window, version, new RowTable(), TestBook.row("acme", Aggregate.SUM, 7))
                 .get(0);
     }
 
     private static Stream<String> restatersOf(LedgerState ledger, Window... windows) {
-        BackfillStanding standing = ledger.reads().adjustments().standing(0);
+        BackfillStanding standing = ledger.reads().backfillStanding(0);
         return Stream.of(windows)
-                .map(window -> Restaters.lastOf(window, standing.restaters())
-                        .map(Restaters.Span::version)
+                .map(window -> Head.of(Target.of(window), standing.heads())
+                        .map(Head::version)
                         .orElse("none"));
     }
 }

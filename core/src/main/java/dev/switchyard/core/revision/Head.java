@@ -1,0 +1,52 @@
+package dev.switchyard.core.revision;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The build that speaks for some cells in place of their owner: it made their adjusted rows, and it computes their later
+ * backfills. Where heads overlap, the newest counts.
+ *
+ * @param number counts from 1. Those of earlier clusters and of release 0.3 have 0.
+ * @param tenant null for all
+ * @param onlyBackfills whether it has computed nothing again, and so speaks only for later backfills
+ */
+public record Head(
+        long number,
+        long fromS,
+        long untilS,
+        String version,
+        String build,
+        @Nullable String tenant,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean onlyBackfills) {
+    private static final String OF_EARLIER_CLUSTER = "+before-restore";
+
+    public Head(long number, Target target, String version, String build) {
+        this(number, target.fromS(), target.untilS(), version, build, target.tenant(), false);
+    }
+
+    /** @param heads oldest first */
+    public static Optional<Head> of(Target cells, List<Head> heads) {
+        return heads.stream().filter(head -> head.target().holds(cells)).reduce((older, newer) -> newer);
+    }
+
+    /** 0 if there are none. */
+    public static long newestNumber(List<Head> heads) {
+        return heads.isEmpty() ? 0 : heads.get(heads.size() - 1).number;
+    }
+
+    public Target target() {
+        return new Target(fromS, untilS, tenant);
+    }
+
+    /** A backup carries no build, and ids start again in each cluster, so this names a build that no node has. */
+    public Head afterRestore() {
+        return new Head(0, target(), version, build + OF_EARLIER_CLUSTER);
+    }
+
+    public boolean cameWithBackup() {
+        return build.endsWith(OF_EARLIER_CLUSTER);
+    }
+}

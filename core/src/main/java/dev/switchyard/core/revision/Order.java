@@ -1,0 +1,85 @@
+package dev.switchyard.core.revision;
+
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.Window;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says that some cells are not as wanted. Their invoices wait until a {@link Draft} has put them right, or an operator has
+ * abandoned that.
+ *
+ * @param target what to restate to carry it out
+ * @param recompute if set, the target is one recomputed window, and only its backfills are left to do
+ * @param tornAfter if set, release 0.4 recorded a part of a restatement of these cells after this position
+ */
+public record Order(
+        Target target,
+        Cells cells,
+        @Nullable Recompute recompute,
+        @Nullable Long tornAfter,
+        State state) {
+    public enum State {
+        /** The cluster carries it out by itself, so it cannot be abandoned. */
+        AUTOMATIC,
+        /** An operator began it, or the cluster has tried and failed. */
+        OPEN,
+        /** It came with a backup. The events are not here, so it can only be abandoned. */
+        INHERITED
+    }
+
+    public static Order ofRecompute(Window window, BucketSet buckets, Recompute recompute) {
+        return new Order(Target.of(window), Cells.of(window, Tenants.of(buckets)), recompute, null, State.AUTOMATIC);
+    }
+
+    public Order with(Cells others) {
+        return new Order(target, others, recompute, tornAfter, state);
+    }
+
+    public Order in(State next) {
+        return new Order(target, cells, recompute, tornAfter, next);
+    }
+
+    /** Whether this cluster is to compute a recomputed window's backfills again. */
+    public boolean needsMending() {
+        return recompute != null && state != State.INHERITED;
+    }
+
+    /** Whether invoices wait for it. Nobody takes one of a recomputed window before that has sealed. */
+    public boolean isDue(Predicate<Window> isSealed) {
+        return recompute == null || isSealed.test(target.span());
+    }
+
+    /** Who is to mend it. */
+    public List<Recompute.Share> menders(Map<String, Build> deployed, Routing routing) {
+        return Objects.requireNonNull(recompute).shares(target.fromS(), deployed, routing);
+    }
+
+    /** What is left if it is abandoned in these cells. A restatement that has recorded nothing leaves nothing. */
+    Optional<Flaw> abandonedIn(Cells abandoned) {
+        return Optional.of(cells.intersection(abandoned))
+                .filter(left -> left.any() && (recompute != null || tornAfter != null))
+                .map(left -> new Flaw(
+                        recompute != null ? Flaw.Cause.RECOMPUTE : Flaw.Cause.RESTATEMENT,
+                        left,
+                        state == State.INHERITED,
+                        null));
+    }
+
+    /** For whoever has to wait for it. */
+    public String describe() {
+        return recompute != null
+                ? ("the backfills of a recomputed window are being restated, which has begun and not finished. If this lasts, run"
+                                + " `restate %s` with a version, or with --abandon")
+                        .formatted(target.options())
+                : ("`restate %s` has begun and not finished. Wait for it, or if it has failed, run it again; if it cannot be"
+                                + " finished, run it with --abandon")
+                        .formatted(target.options());
+    }
+}

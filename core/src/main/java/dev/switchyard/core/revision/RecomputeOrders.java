@@ -1,0 +1,73 @@
+package dev.switchyard.core.revision;
+
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A recompute replaces a window's rows. Its backfills are adjustments, which never change, so they get an {@link Order}. */
+record RecomputeOrders(AdjustmentView view, Revisions revisions, Routing routing, Settings settings) {
+    /** Takes every epoch. The recomputes of releases up to 0.3 have no reach, and their entries must do what they did. */
+    void give(Epoch epoch) {
+        LedgerOrder replace = epoch.order();
+        LedgerOrder.Reach reach =
+                replace == null || replace.kind() != LedgerOrder.Kind.REPLACE ? null : replace.reach();
+        if (replace == null || reach == null) {
+            return;
+        }
+        Recompute recompute = new Recompute(
+                epoch.number(), replace.version(), replace.repairsOnly() ? null : replace.build(), replace.like());
+        backfilled(replace).forEach((window, buckets) -> {
+            Predicate<Order> earlier = old -> old.target().span().equals(window)
+                    && old.recompute() != null
+                    && old.recompute().version().equals(replace.version());
+            GuardTerms guard = routing.guardOf(window.startS());
+            GuardTerms followed = guard != null && replace.follows(guard) ? guard : null;
+            boolean reached =
+                    (!replace.repairsOnly() || followed != null) && !replace.foundSealed(window, routing, settings);
+            // An earlier order must now follow this recompute.
+            if (reached
+                    && (outdates(replace, reach, window, followed)
+                            || revisions.orders.all().stream().anyMatch(earlier))) {
+                // Its mend will lack the events of an earlier cluster, so it cannot stand for those.
+                revisions.orders.removeIf(earlier.and(old -> old.needsMending() || !reach.sparesBackfills()));
+                revisions.add(Order.ofRecompute(window, buckets, recompute));
+            }
+        });
+    }
+
+    /** @param followed the window's guard, if the window takes that guard's rows */
+    private static boolean outdates(
+            LedgerOrder replace, LedgerOrder.Reach reach, Window window, @Nullable GuardTerms followed) {
+        if (followed == null) {
+            return !reach.sparesBackfills() || reach.whole() || replace.replays(window.startS());
+        }
+        // The guard has given each backfill the base's rows already, as far as it allows no difference.
+        return replace.outdatesGuardAt(window.startS()) || !(replace.repairsOnly() || followed.allowsNoDifference());
+    }
+
+    /** The version's own buckets that have backfills, whoever computed them, for each window that may be unsealed. */
+    private Map<Window, BucketSet> backfilled(LedgerOrder replace) {
+        long sealedS = replace.sealedS().values().stream().min(Long::compare).orElse(0L);
+        return AdjustmentBlock.bucketsOf(found -> {
+            for (long sizeS : settings.windowsS()) {
+                Window first = Window.containing(sizeS, sealedS - settings.latenessS() - settings.graceS());
+                view.visitWithEmpty(first, replace.atS() + 1, block -> {
+                    if (routing.at(block.window().startS())
+                            .owner(block.bucket())
+                            .equals(replace.version())) {
+                        found.accept(block);
+                    }
+                });
+            }
+        });
+    }
+}

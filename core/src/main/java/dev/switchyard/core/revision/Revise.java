@@ -1,0 +1,76 @@
+package dev.switchyard.core.revision;
+
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.Window;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A step of a correction, in the ledger's log. Any may be lost, or come twice or late. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "step")
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = Revise.Begin.class, name = "begin"),
+    @JsonSubTypes.Type(value = Revise.Stage.class, name = "stage"),
+    @JsonSubTypes.Type(value = Revise.Swap.class, name = "swap"),
+    @JsonSubTypes.Type(value = Revise.Drop.class, name = "drop"),
+    @JsonSubTypes.Type(value = Revise.MendFailed.class, name = "mend_failed"),
+    @JsonSubTypes.Type(value = Revise.Abandon.class, name = "abandon"),
+    @JsonSubTypes.Type(value = Revise.HandOver.class, name = "hand_over")
+})
+public sealed interface Revise {
+    /**
+     * Begins a {@link Draft}.
+     *
+     * @param draft unlike any other's
+     * @param builds by version, those that compute it
+     * @param asked null if the cluster mends a recomputed window's backfills
+     */
+    record Begin(
+            long draft,
+            Cells cells,
+            Map<String, String> builds,
+            @Nullable Asked asked) implements Revise {}
+
+    /**
+     * Adds some bytes of a list of adjustments to a draft.
+     *
+     * @param slice counts the draft's from 0
+     * @param changed with a list's last slice, the buckets in which it has adjustments; otherwise null
+     * @param doneUntilS how far its pass has come
+     */
+    record Stage(
+            long draft, int slice, byte[] bytes, @Nullable BucketSet changed, long doneUntilS) implements Revise {}
+
+    /**
+     * Ends a pass. The draft takes effect, unless it is overtaken, and then its next pass begins.
+     *
+     * @param pass counts from 1
+     */
+    record Swap(long draft, int pass) implements Revise {}
+
+    /** Gives a draft up. Its order stays. */
+    record Drop(long draft) implements Revise {}
+
+    /** Lets an operator abandon a recomputed window's order. */
+    record MendFailed(Window window) implements Revise {}
+
+    /** Withdraws the orders of some cells. */
+    record Abandon(Asked asked) implements Revise {}
+
+    /** Gives some cells' later backfills to a build. */
+    record HandOver(Asked asked) implements Revise {}
+
+    /**
+     * An operator's request.
+     *
+     * @param build empty for abandoning
+     * @param sentS a log time from no later than its sending
+     */
+    record Asked(Target target, String build, long sentS) {
+        Map<String, String> builds() {
+            return Map.of(Build.versionOf(build), build);
+        }
+    }
+}

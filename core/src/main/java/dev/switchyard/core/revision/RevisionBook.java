@@ -1,0 +1,218 @@
+package dev.switchyard.core.revision;
+
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentBook;
+import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.adjustment.SortedStore;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Settings;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** The part of the ledger that takes backfills and corrections. All that it knows is in the store. Only the ledger's thread uses it. */
+public final class RevisionBook {
+    /** A draft whose node has died is dropped after this long, to free its disk. */
+    private static final long MOST_SILENT_S = 6 * 3600;
+
+    /**
+     * What it needs of the rest of the ledger.
+     *
+     * @param leastPosition new positions lie above it
+     * @param leastBuilds by patched version, the oldest build whose adjustments are taken
+     */
+    public record Ledger(
+            LongSupplier timeS,
+            Supplier<Routing> routing,
+            LongSupplier leastPosition,
+            Supplier<Map<String, String>> leastBuilds) {}
+
+    private final Settings settings;
+    private final Ledger ledger;
+    private final AdjustmentBook adjustments;
+    private final Revisions revisions;
+    private final Drafts drafts;
+    private final OlderLists olderLists;
+    private final OlderEntries olderEntries;
+
+    public RevisionBook(Settings settings, SortedStore store, Ledger ledger) {
+        this.settings = settings;
+        this.ledger = ledger;
+        adjustments = new AdjustmentBook(store);
+        revisions = new Revisions(store);
+        drafts = new Drafts(adjustments, revisions, settings.windowsS());
+        olderLists = new OlderLists(adjustments, revisions, settings);
+        olderEntries = new OlderEntries(olderLists, ledger);
+    }
+
+    /** Takes a step of a log's backfills once, however often it is offered. It may have to be offered again. */
+    public void take(AdjustmentSlice slice) {
+        AdjustmentSlice.Basis basis = slice.basis();
+        if (isReplaced(basis.builds())) {
+            return;
+        }
+        if (basis.partition() < 0) {
+            olderEntries.take(slice);
+        } else if (!drafts.isPublishing()
+                && new BackfillStanding(adjustments.view().cursor(basis.partition()), heads()).takes(basis)) {
+            adjustments.assemble(slice).ifPresent(blocks -> backfill(slice, blocks));
+        }
+    }
+
+    private void backfill(AdjustmentSlice last, List<AdjustmentBlock> blocks) {
+        if (!drafts().isEmpty()) {
+            Cells cells = Cells.of(AdjustmentBlock.bucketsOf(blocks::forEach));
+            if (drafts().stream()
+                    .anyMatch(draft -> draft.pauses(cells, ledger.timeS().getAsLong()))) {
+                return;
+            }
+            drafts.overtake(cells);
+        }
+        blocks.forEach(block -> adjustments.add(
+                block, ledger.timeS().getAsLong(), ledger.leastPosition().getAsLong()));
+        adjustments.pass(last);
+    }
+
+    public void take(Revise step) {
+        long timeS = ledger.timeS().getAsLong();
+        if (step instanceof Revise.Begin begin) {
+            begin(begin);
+        } else if (step instanceof Revise.Stage stage) {
+            drafts.stage(stage, timeS);
+        } else if (step instanceof Revise.Swap swap) {
+            drafts.swap(swap, timeS);
+            drafts.publishSome(timeS, ledger.leastPosition().getAsLong());
+        } else if (step instanceof Revise.Drop drop) {
+            drafts.drop(draft -> draft.id() == drop.draft());
+        } else if (step instanceof Revise.MendFailed failed) {
+            revisions.orders.replaceIf(
+                    order -> order.needsMending() && order.target().span().equals(failed.window()),
+                    order -> order.in(Order.State.OPEN));
+        } else if (step instanceof Revise.Abandon abandon && admit(abandon.asked())) {
+            revisions.abandon(abandon.asked().target().cells(settings.windowsS()));
+        } else if (step instanceof Revise.HandOver over
+                && !isReplaced(over.asked().builds())
+                && admit(over.asked())) {
+            revisions.addHead(over.asked().target(), over.asked().build(), true);
+        }
+        dropUnwanted();
+    }
+
+    private void begin(Revise.Begin plan) {
+        if (!drafts.isKnown(plan.draft()) && isWanted(plan) && (plan.asked() == null || admit(plan.asked()))) {
+            drafts.open.add(Draft.begun(plan, ledger.timeS().getAsLong()));
+        }
+    }
+
+    /** The newest request wins. That needs no guess at whether an earlier one's node is alive. */
+    private boolean admit(Revise.Asked asked) {
+        if (!revisions.admit(asked, ledger.timeS().getAsLong())) {
+            return false;
+        }
+        drafts.drop(draft -> {
+            Revise.Asked earlier = draft.plan().asked();
+            return earlier != null
+                    && earlier.target().overlaps(asked.target())
+                    && !earlier.build().equals(asked.build());
+        });
+        return true;
+    }
+
+    /** Every change ends with this, so a draft that is open may be swapped in. */
+    private void dropUnwanted() {
+        drafts.drop(draft -> !isWanted(draft.plan()) || ledger.timeS().getAsLong() > draft.heardS() + MOST_SILENT_S);
+    }
+
+    /** A closed cluster's last backup would lack an operator's restatement. It waits for mends. */
+    private boolean isWanted(Revise.Begin plan) {
+        return !isReplaced(plan.builds())
+                && (plan.asked() == null
+                        ? revisions.awaitMending(plan.cells())
+                        : !ledger.routing().get().closed());
+    }
+
+    private boolean isReplaced(Map<String, String> builds) {
+        return Build.isAnyOlder(builds, ledger.leastBuilds().get());
+    }
+
+    /** Finishes a publication whose node has died. */
+    public void tick() {
+        drafts.publishSome(ledger.timeS().getAsLong(), ledger.leastPosition().getAsLong());
+        dropUnwanted();
+    }
+
+    /** Call it once the rest of the ledger has the epoch. */
+    public void addEpoch(Epoch epoch) {
+        if (epoch.number() == 1) {
+            olderLists.markConverted();
+        }
+        new RecomputeOrders(adjustments(), revisions, ledger.routing().get(), settings).give(epoch);
+        dropUnwanted();
+    }
+
+    /** See {@link LateAdditions#doubt}. */
+    public void doubt(LedgerOrder order, long sealedS, long sealedNowS) {
+        while (drafts.isPublishing()) { // Or its swap would pass for the remedy.
+            tick();
+        }
+        lateAdditions().doubt(order, sealedS, sealedNowS);
+    }
+
+    /** Takes each order to replace once it has been carried out, since until then it may be waived. */
+    public void recomputed(LedgerOrder replace) {
+        lateAdditions().recomputed(replace);
+    }
+
+    private LateAdditions lateAdditions() {
+        return new LateAdditions(adjustments(), revisions, ledger.routing().get(), settings);
+    }
+
+    /** A backup's adjustments keep their positions. */
+    public void restore(AdjustmentBlock numbered) {
+        adjustments.put(numbered);
+    }
+
+    /** After the backup's adjustments. */
+    public void restore(Unfinished unfinished) {
+        revisions.inherit(unfinished);
+        olderLists.findTornCells();
+    }
+
+    /** Call it when a snapshot has been read, which an earlier release may have written. */
+    public void convert() {
+        olderLists.convertOnce(
+                ledger.leastPosition().getAsLong(), ledger.routing().get());
+    }
+
+    public AdjustmentView adjustments() {
+        return drafts.published();
+    }
+
+    /** The last that came with a backfill; empty if none has. */
+    public Bytes finding() {
+        return adjustments.finding();
+    }
+
+    /** This cluster's own, oldest first. */
+    public List<Head> heads() {
+        return revisions.heads.all();
+    }
+
+    public Unfinished unfinished() {
+        return revisions.unfinished();
+    }
+
+    public List<Draft> drafts() {
+        return drafts.open.all();
+    }
+
+    public List<Cut.Ended> endedDrafts() {
+        return drafts.ended.all();
+    }
+}

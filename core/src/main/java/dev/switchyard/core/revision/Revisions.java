@@ -1,0 +1,119 @@
+package dev.switchyard.core.revision;
+
+import dev.switchyard.core.adjustment.AdjustmentKeys;
+import dev.switchyard.core.adjustment.SortedStore;
+import dev.switchyard.core.worker.Build;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The ledger's heads, orders and flaws. A cell that has none is its owner's, so a cluster without corrections stores nothing. */
+final class Revisions {
+    private static final int MOST_REQUESTS = 256;
+
+    /** An operator's request, and when the ledger took it. */
+    record Taken(
+            long fromS,
+            long untilS,
+            String build,
+            long atS,
+            @Nullable String tenant) {}
+
+    final StoredList<Head> heads;
+    final StoredList<Order> orders;
+    final StoredList<Flaw> flaws;
+    private final StoredList<Taken> requests;
+
+    Revisions(SortedStore store) {
+        heads = new StoredList<>(store, AdjustmentKeys.HEADS, Head.class);
+        orders = new StoredList<>(store, AdjustmentKeys.ORDERS, Order.class);
+        flaws = new StoredList<>(store, AdjustmentKeys.FLAWS, Flaw.class);
+        requests = new StoredList<>(store, AdjustmentKeys.REQUESTS, Taken.class);
+    }
+
+    Unfinished unfinished() {
+        return new Unfinished(orders.all(), flaws.all());
+    }
+
+    /** Takes a request, unless it was held up on its way while another one for its cells came. */
+    boolean admit(Revise.Asked asked, long timeS) {
+        Target target = asked.target();
+        boolean late = requests.all().stream()
+                .anyMatch(other -> other.atS > asked.sentS()
+                        && !other.build.equals(asked.build())
+                        && new Target(other.fromS, other.untilS, other.tenant).overlaps(target));
+        if (!late) {
+            requests.add(
+                    new Taken(target.fromS(), target.untilS(), asked.build(), timeS, target.tenant()), MOST_REQUESTS);
+        }
+        return !late;
+    }
+
+    void addHead(Target target, String build, boolean onlyBackfills) {
+        long number = Head.newestNumber(heads.all()) + 1;
+        heads.removeIf(old -> target.holds(old.target()) && (old.onlyBackfills() || !onlyBackfills));
+        heads.add(new Head(
+                number,
+                target.fromS(),
+                target.untilS(),
+                Build.versionOf(build),
+                build,
+                target.tenant(),
+                onlyBackfills));
+    }
+
+    /** Joins it to one that differs only in its cells. */
+    void add(Order order) {
+        Predicate<Order> same = other -> other.with(order.cells()).equals(order);
+        if (orders.all().stream().anyMatch(same)) {
+            orders.replaceIf(same, other -> other.with(other.cells().union(order.cells())));
+        } else if (order.cells().any()) {
+            orders.add(order);
+        }
+    }
+
+    void withdraw(Cells cells, Predicate<Order> which) {
+        orders.replaceIf(which, order -> order.with(order.cells().minus(cells)));
+        orders.removeIf(which.and(order -> !order.cells().any()));
+    }
+
+    void putRight(Cells cells, Predicate<Flaw> which) {
+        flaws.replaceIf(
+                which.and(flaw -> !flaw.inherited()),
+                flaw -> flaw.with(flaw.cells().minus(cells)));
+        flaws.removeIf(flaw -> !flaw.cells().any());
+    }
+
+    /** Whether all these cells' backfills are still to be mended. */
+    boolean awaitMending(Cells cells) {
+        return !unfinished().toMend().stream()
+                .map(Order::cells)
+                .reduce(cells, Cells::minus)
+                .any();
+    }
+
+    void swapIn(Revise.Begin draft) {
+        Revise.Asked asked = draft.asked();
+        if (asked == null) {
+            withdraw(draft.cells(), Order::needsMending);
+            return;
+        }
+
+        addHead(asked.target(), asked.build(), false);
+        withdraw(draft.cells(), order -> order.state() != Order.State.INHERITED);
+        putRight(draft.cells(), any -> true);
+    }
+
+    void abandon(Cells cells) {
+        Predicate<Order> stuck = order -> order.state() != Order.State.AUTOMATIC;
+        orders.all().stream()
+                .filter(stuck)
+                .flatMap(order -> order.abandonedIn(cells).stream())
+                .forEach(flaws::add);
+        withdraw(cells, stuck);
+    }
+
+    void inherit(Unfinished backup) {
+        backup.orders().forEach(order -> orders.add(order.in(Order.State.INHERITED)));
+        backup.flaws().forEach(flaw -> flaws.add(new Flaw(flaw.cause(), flaw.cells(), true, null)));
+    }
+}
