@@ -49,7 +49,7 @@ final class Abdication {
     private boolean isCutOff() {
         RaftConfiguration configuration = engine.division().getRaftConf();
         long silent = engine.appenders().stream()
-                .filter(appender -> !appender.isAnswering() && configuration.getPeer(appender.getFollowerId()) != null)
+                .filter(appender -> appender.isGivenUp() && configuration.getPeer(appender.getFollowerId()) != null)
                 .count();
         return silent > 0 && silent * 2 >= configuration.getAllPeers().size();
     }

@@ -46,7 +46,7 @@ final class Appender extends LogAppenderBase {
     private boolean sendingEntries;
     private int openHeartbeats;
     private long lastSentNs;
-    private long lastAnsweredNs = System.nanoTime();
+    private volatile long lastAnsweredNs = System.nanoTime();
     private volatile boolean onceQuick;
     private volatile int lateTicks;
     private volatile boolean diskLow;
@@ -87,7 +87,16 @@ final class Appender extends LogAppenderBase {
     }
 
     boolean isAnswering() {
-        return follower.getLastRpcResponseTime().elapsedTimeMs() < RatisSettings.QUORUM_SILENCE_MS;
+        return unansweredMs() < RatisSettings.QUORUM_SILENCE_MS;
+    }
+
+    /** A leader cannot tell a stall from a cut. It need not hurry, since the others elect without it. */
+    boolean isGivenUp() {
+        return unansweredMs() >= LeaderSilence.MOST_MS;
+    }
+
+    private long unansweredMs() {
+        return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastAnsweredNs);
     }
 
     /** Whether a new entry could be committed only with a follower whose disk is low. */
@@ -129,8 +138,8 @@ final class Appender extends LogAppenderBase {
         if (!isRunning()) {
             return;
         }
-        if (engine.coldStart().excuses(TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - lastAnsweredNs))) {
-            // Both Ratis and Abdication go by this time.
+        if (!isGivenUp()) {
+            // Ratis would step down after one election timeout.
             follower.updateLastRpcResponseTime();
         }
         lateTicks = Math.min(lateTicks, OwnLink.SLOW_TICKS) + 1;

@@ -71,11 +71,10 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
         }
         if (request.getPreVote()) {
             List<Report> reports = awaitSignOfLife(request.getServerRequest());
-            waitWhile(() -> reports.stream().anyMatch(this::yieldsTo));
+            waitWhile(() -> replica.running().inbound().excusesLeader() || reports.stream().anyMatch(this::yieldsTo));
         }
         if (!request.getPreVote()) {
             waitWhile(replica.running().inbound().strangers()::isUnderWay);
-            replica.running().noteElection();
             replica.promises().noteTerm(request.getCandidateTerm());
         }
         RequestVoteReplyProto reply = askForVote(request);
@@ -120,7 +119,7 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
     private boolean yieldsTo(Report peer) {
         Engine engine = replica.running();
         boolean patient = engine.inbound().silentMs()
-                        < RatisSettings.RIVAL_PATIENCE_MS + (engine.coldStart().lasts() ? ColdStart.SILENCE_MS : 0)
+                        < RatisSettings.RIVAL_PATIENCE_MS + Math.min(LeaderSilence.MOST_MS, replica.host().hearing().slackMs())
                 || (replica.awaitsFirstLeader() && peer.leaderLost());
         return patient && goesFirst(replica.group(), peer, engine.report());
     }

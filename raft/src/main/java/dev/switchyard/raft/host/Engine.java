@@ -63,7 +63,6 @@ final class Engine implements AutoCloseable {
     private final Set<Appender> appenders = ConcurrentHashMap.newKeySet();
     private final ClientId clientId = ClientId.randomId();
     private final AtomicLong callIds = new AtomicLong();
-    private final ColdStart coldStart;
     private final Inbound inbound;
     private final Loading loading;
     private final RaftServer server;
@@ -101,7 +100,6 @@ final class Engine implements AutoCloseable {
         this.replica = replica;
         this.snapshots = snapshots;
         stored = StoredLog.open(folder, snapshots, driver);
-        coldStart = new ColdStart(stored.index().last() != null);
         archiveKeeper = new ArchiveKeeper(this, stored.archive());
         machine = new RatisMachine(replica, driver, snapshots, stored);
         inbound = new Inbound(this);
@@ -150,17 +148,6 @@ final class Engine implements AutoCloseable {
 
     Strays strays() {
         return strays;
-    }
-
-    ColdStart coldStart() {
-        return coldStart;
-    }
-
-    /** Before it votes or stands. */
-    void noteElection() {
-        if (!inbound.wasEverLed()) {
-            coldStart.noteFirstElection();
-        }
     }
 
     Loading loading() {

@@ -33,6 +33,7 @@ record HostContext(
         Headroom headroom,
         Loaders loaders,
         OwnLink link,
+        Hearing hearing,
         Runnable leaderChanged) {
     String node() {
         return config.node();

@@ -1,5 +1,6 @@
 package dev.switchyard.raft.host;
 
+import dev.switchyard.transport.Loops;
 import dev.switchyard.raft.gate.Gate;
 import dev.switchyard.raft.message.AppendReply;
 import dev.switchyard.raft.message.AppendRequest;
@@ -32,6 +33,7 @@ final class Inbound {
     private final Engine engine;
     private final Executor workers;
     private final StrangerVotes strangers;
+    private final LeaderSilence silence;
     /** Ratis compares a request with the log under its lock, but appends outside it. */
     private final ReentrantLock appending = new ReentrantLock();
 
@@ -46,6 +48,7 @@ final class Inbound {
     Inbound(Engine engine) {
         this.engine = engine;
         strangers = new StrangerVotes(engine);
+        silence = new LeaderSilence(engine.replica().host().hearing(), Loops::nowMs);
         workers = engine.replica().host().workers();
     }
 
@@ -140,6 +143,7 @@ final class Inbound {
         }
         if (reply.getResult() != AppendResult.NOT_LEADER) {
             engine.replica().promises().noteTerm(request.term());
+            silence.heard(request.term());
             heardNs = System.nanoTime();
             everLed = true;
             engine.setLaggards(request.laggards());
@@ -155,9 +159,6 @@ final class Inbound {
 
     CompletableFuture<RequestVoteReplyProto> vote(RequestVoteRequestProto request) {
         return engine.replica().host().inBackground(() -> {
-            if (!request.getPreVote()) {
-                engine.noteElection();
-            }
             RequestVoteReplyProto refusal = Elections.refusal(engine.replica().gate(), request);
             RequestVoteReplyProto reply = refusal != null ? refusal : strangers.answer(request);
             engine.replica().promises().noteTerm(engine.division().getInfo().getCurrentTerm());
@@ -203,7 +204,7 @@ final class Inbound {
 
     /** Whether its leader is silent, but not for long enough yet. */
     boolean excusesLeader() {
-        return !hasGivenUpLeader() && engine.coldStart().excuses(silentMs());
+        return !hasGivenUpLeader() && silence.leftMs() > 0;
     }
 
     boolean hearsLeader() {
@@ -214,9 +215,8 @@ final class Inbound {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heardNs);
     }
 
-    /** Changes whenever a leader is heard. */
-    long heardNs() {
-        return heardNs;
+    LeaderSilence silence() {
+        return silence;
     }
 
     /** The commit index in the leader's last request, or -1. */

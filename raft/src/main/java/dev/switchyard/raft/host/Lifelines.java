@@ -22,6 +22,8 @@ final class Lifelines {
     private final Collection<RatisReplica> replicas;
     private final Set<String> held = ConcurrentHashMap.newKeySet();
 
+    private final Set<String> pinged = ConcurrentHashMap.newKeySet();
+
     Lifelines(HostContext host, Collection<RatisReplica> replicas) {
         this.host = host;
         this.replicas = replicas;
@@ -41,6 +43,19 @@ final class Lifelines {
                 hold(leader);
             }
         }
+    }
+
+    /** Finds out whether it is this node that hears nobody. */
+    void pingNeighbours() {
+        replicas.stream()
+                .flatMap(replica -> replica.status().nodes().stream())
+                .filter(node -> !node.equals(host.node()) && pinged.add(node))
+                .forEach(node -> host.peers().call(node, Peers.PING, Peers.PROMPT, Bytes.EMPTY).whenComplete((reply, failure) -> {
+                    if (failure == null) {
+                        host.hearing().heard();
+                    }
+                    pinged.remove(node);
+                }));
     }
 
     private void hold(String node) {

@@ -1,5 +1,6 @@
 package dev.switchyard.raft.host;
 
+import dev.switchyard.transport.Loops;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.DiskRoom;
@@ -117,6 +118,7 @@ public final class RatisHost implements ReplicaHost {
                         () -> Disk.reserveBytes(config.folder().toFile())),
                 new Loaders(),
                 new OwnLink(peers, config.node()),
+                new Hearing(Loops::nowMs),
                 () -> leaderListener.run());
         rejoiner = new Rejoiner(context, this);
         lifelines = new Lifelines(context, replicas.values());
@@ -193,6 +195,9 @@ public final class RatisHost implements ReplicaHost {
         if (pausedMs > NOTABLE_PAUSE_MS) {
             LOG.warn("This node did not run for {} ms: a collection, a busy machine or a suspension", pausedMs);
         }
+        if (context.hearing().tick()) {
+            lifelines.pingNeighbours();
+        }
         for (RatisReplica replica : replicas.values()) {
             try {
                 replica.tick();
@@ -213,6 +218,11 @@ public final class RatisHost implements ReplicaHost {
     /** Whether a peer has borne out that the last process under this node's name ran in this boot, and on this disk. */
     public boolean isDiskProven() {
         return replicas.values().stream().anyMatch(replica -> replica.gate().isProven());
+    }
+
+    /** Whether no node that shares a group with this one has been heard for longer than a stall lasts. */
+    public boolean isCutOff() {
+        return context.hearing().isCutOff() && !replicas.isEmpty();
     }
 
     /** Completes once, after the start, each replica has either caught up or found no leader to follow. */

@@ -21,7 +21,7 @@ final class RatisSettings {
     static final int ELECTION_MAX_MS = 1_100;
     /** Until this long after it last heard a leader, a candidate leaves the election to a rival with the better lot. */
     static final int RIVAL_PATIENCE_MS = 1_900;
-    /** A leader that has heard from no majority for this long steps down. */
+    /** A peer that has been silent for this long is not counted on. */
     static final int QUORUM_SILENCE_MS = 1_500;
 
     private RatisSettings() {}
@@ -59,7 +59,8 @@ final class RatisSettings {
         LeaderElection.setPreVote(properties, true);
         // A follower that overslept by this much blames its own pause, not the leader.
         RaftServerConfigKeys.setSleepDeviationThreshold(properties, millis(400));
-        LeaderElection.setLeaderStepDownWaitTime(properties, millis(QUORUM_SILENCE_MS));
+        // A leader also steps down after a pause of its own that is this long.
+        LeaderElection.setLeaderStepDownWaitTime(properties, millis(LeaderSilence.MOST_MS));
         // By default a pause of a minute closes the server while its process lives on.
         RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3_650, TimeUnit.DAYS));
         RaftServerConfigKeys.setStagingTimeout(properties, millis(15_000));

@@ -1,5 +1,6 @@
 package dev.switchyard.raft.host;
 
+import java.util.concurrent.TimeUnit;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.raft.gate.Gate;
 import dev.switchyard.raft.message.ReplicaId;
@@ -26,9 +27,6 @@ final class ReplicaTicker {
     /** A replica is current if it has applied what was committed this many ticks ago. */
     private static final int LAG_TICKS = 5;
 
-    /** Counted in ticks, so that a pause of this process is not blamed on the leader. */
-    private static final int SILENT_TICKS_TO_STAND = 5;
-
     private static final int TICKS_BETWEEN_APPLIES = 3;
     private static final int FIRST_TICKS = 10;
 
@@ -52,8 +50,6 @@ final class ReplicaTicker {
     private @Nullable ReplicaStatus logged;
     private int ticksInDoubt;
     private long ticks;
-    private long heardNs;
-    private int silentTicks;
 
     ReplicaTicker(Engine engine) {
         this.engine = engine;
@@ -66,11 +62,9 @@ final class ReplicaTicker {
     void tick() {
         engine.appenders().forEach(Appender::tick);
         boolean leader = engine.division().getInfo().isLeader();
-        if (engine.division().getInfo().getLeaderId() != null) {
-            engine.coldStart().noteLeader(engine.term());
-        }
         abdication.tick(leader);
         if (!leader) {
+            engine.inbound().silence().tick();
             standIfLeaderIsSilent();
         }
         succession.tick();
@@ -179,17 +173,14 @@ final class ReplicaTicker {
     }
 
     private void standIfLeaderIsSilent() {
-        long lastHeardNs = engine.inbound().heardNs();
-        silentTicks = lastHeardNs == heardNs ? silentTicks + 1 : 0;
-        heardNs = lastHeardNs;
-        // The other follower may stand a tick sooner.
-        if (silentTicks >= SILENT_TICKS_TO_STAND - 1) {
-            engine.coldStart().noteSilence();
+        if (!replica.runs(engine) || engine.inbound().hasGivenUpLeader()) {
+            return;
         }
-        if (silentTicks == SILENT_TICKS_TO_STAND && engine.inbound().excusesLeader()) {
-            silentTicks--;
-        } else if (silentTicks == SILENT_TICKS_TO_STAND) {
+        long leftMs = engine.inbound().silence().leftMs();
+        if (leftMs == 0) {
             giveUpLeader();
+        } else if (leftMs < RatisSettings.TICK_MS) {
+            replica.host().timer().schedule(this::standIfLeaderIsSilent, leftMs, TimeUnit.MILLISECONDS);
         }
     }
 

@@ -86,6 +86,7 @@ class MoveTest {
             await("a leaves a tombstone", () -> hosts.host("a").replicas().isEmpty());
             hosts.stop("a", "b", "d", "e");
             hosts.restoreDisk("b");
+            await("c has stepped down, if it led", () -> !hosts.status("c").leading());
             hosts.heal();
             hosts.start("a");
             hosts.start("b");

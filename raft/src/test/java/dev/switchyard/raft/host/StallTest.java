@@ -148,7 +148,6 @@ class StallTest {
         }
     }
 
-    /** Expected to fail: see the README's known issues. The test above is its control. */
     @Test
     void groupThatHasJustBeenFoundedSitsOutStalls() throws IOException {
         try (Hosts hosts = new Hosts(root).found()) {
@@ -158,8 +157,7 @@ class StallTest {
             stall(hosts);
             hosts.append(1, 100);
             hosts.assertAllHeldBy(ABC);
-            long termAfter = hosts.status("a").term();
-            assertThatThrownBy(() -> assertThat(termAfter).isEqualTo(term)).isInstanceOf(AssertionError.class);
+            assertThat(hosts.status("a").term()).isEqualTo(term);
         }
     }
 
