@@ -63,7 +63,9 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
     @Override
     public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
         if (request.getPreVote()) {
-            waitWhile(() -> !replica.mayStand() || replica.running().inbound().excusesLeader());
+            waitWhile(() -> !replica.mayStand()
+                    || replica.running().inbound().excusesLeader()
+                    || awaitsAssigned(replica.running(), List.of()));
         }
         RequestVoteReplyProto refusal = refusal(replica.gate(), request);
         if (refusal != null) {
@@ -71,7 +73,8 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
         }
         if (request.getPreVote()) {
             List<Report> reports = awaitSignOfLife(request.getServerRequest());
-            waitWhile(() -> replica.running().inbound().excusesLeader() || reports.stream().anyMatch(this::yieldsTo));
+            waitWhile(() -> replica.running().inbound().excusesLeader()
+                    || reports.stream().anyMatch(this::yieldsTo));
         }
         if (!request.getPreVote()) {
             waitWhile(replica.running().inbound().strangers()::isUnderWay);
@@ -119,14 +122,17 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
     private boolean yieldsTo(Report peer) {
         Engine engine = replica.running();
         boolean patient = engine.inbound().silentMs()
-                        < RatisSettings.RIVAL_PATIENCE_MS + Math.min(LeaderSilence.MOST_MS, replica.host().hearing().slackMs())
+                        < RatisSettings.RIVAL_PATIENCE_MS
+                                + Math.min(
+                                        LeaderSilence.MOST_MS,
+                                        replica.host().hearing().slackMs())
                 || (replica.awaitsFirstLeader() && peer.leaderLost());
         return patient && goesFirst(replica.group(), peer, engine.report());
     }
 
     /**
      * Two followers lose their leader at the same moment, and if both stood they would split the vote. With equal logs, the
-     * one whose node is not loading gets a head start, then the favourite, and otherwise a lot that both can draw decides.
+     * one whose node is not loading gets a head start, then the assigned leader, and otherwise a lot that both can draw decides.
      */
     static boolean goesFirst(GroupId group, Report peer, Report own) {
         return peer.replica() != null
@@ -137,12 +143,20 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
     static Comparator<Report> order(GroupId group) {
         return Comparator.comparing(Report::unprepared)
                 .thenComparing(Report::busy)
-                .thenComparing(report -> !isFavourite(group, report))
+                .thenComparing(report -> !isAssigned(group, report))
                 .thenComparingLong(report -> lotOf(group, report));
     }
 
-    /** Each group favours a different member, which spreads the first leaders over the nodes. */
-    private static boolean isFavourite(GroupId group, Report report) {
+    /** Nodes that start together are ready a moment apart, and the first two would share all groups between them. */
+    static boolean awaitsAssigned(Engine engine, List<Report> reports) {
+        GroupId group = engine.replica().group();
+        return engine.inbound().hasJustStarted()
+                && !isAssigned(group, engine.report())
+                && reports.stream().noneMatch(peer -> isAssigned(group, peer) && peer.leaderLost());
+    }
+
+    /** Each group has a different member as its assigned leader, which spreads the first leaders over the nodes. */
+    static boolean isAssigned(GroupId group, Report report) {
         List<ReplicaId> members = report.members();
         return !members.isEmpty()
                 && members.get(Math.floorMod(group.value(), members.size())).equals(report.replica());

@@ -1,12 +1,12 @@
 package dev.switchyard.raft.host;
 
-import dev.switchyard.transport.Loops;
 import dev.switchyard.raft.gate.Gate;
 import dev.switchyard.raft.message.AppendReply;
 import dev.switchyard.raft.message.AppendRequest;
 import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Wire;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 final class Inbound {
     private static final long FULL_DISK_WAIT_MS = 2_000;
 
+    private final long assignedLeadersTurnEndsMs = Loops.nowMs() + RatisSettings.ASSIGNED_LEADERS_TURN_MS;
     private final Engine engine;
     private final Executor workers;
     private final StrangerVotes strangers;
@@ -195,6 +196,10 @@ final class Inbound {
     /** Whether it has heard any leader in this run. */
     boolean wasEverLed() {
         return everLed;
+    }
+
+    boolean hasJustStarted() {
+        return !everLed && Loops.nowMs() < assignedLeadersTurnEndsMs;
     }
 
     /** Also true until it has heard the first. */

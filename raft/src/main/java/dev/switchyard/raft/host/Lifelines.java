@@ -50,12 +50,14 @@ final class Lifelines {
         replicas.stream()
                 .flatMap(replica -> replica.status().nodes().stream())
                 .filter(node -> !node.equals(host.node()) && pinged.add(node))
-                .forEach(node -> host.peers().call(node, Peers.PING, Peers.PROMPT, Bytes.EMPTY).whenComplete((reply, failure) -> {
-                    if (failure == null) {
-                        host.hearing().heard();
-                    }
-                    pinged.remove(node);
-                }));
+                .forEach(node -> host.peers()
+                        .call(node, Peers.PING, Peers.PROMPT, Bytes.EMPTY)
+                        .whenComplete((reply, failure) -> {
+                            if (failure == null) {
+                                host.hearing().heard();
+                            }
+                            pinged.remove(node);
+                        }));
     }
 
     private void hold(String node) {

@@ -1,6 +1,5 @@
 package dev.switchyard.raft.host;
 
-import dev.switchyard.transport.Loops;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.DiskRoom;
@@ -11,6 +10,7 @@ import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
 import dev.switchyard.raft.store.ReplicaFolder;
 import dev.switchyard.raft.store.Snapshots;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;

@@ -24,6 +24,9 @@ final class RatisSettings {
     /** A peer that has been silent for this long is not counted on. */
     static final int QUORUM_SILENCE_MS = 1_500;
 
+    /** For this long after its start, a replica waits for the group's assigned leader to start too. */
+    static final int ASSIGNED_LEADERS_TURN_MS = 1_500;
+
     private RatisSettings() {}
 
     /** The entries that all logs keep on the heap get an eighth of it. */

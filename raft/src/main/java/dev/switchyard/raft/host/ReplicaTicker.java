@@ -1,6 +1,5 @@
 package dev.switchyard.raft.host;
 
-import java.util.concurrent.TimeUnit;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.raft.gate.Gate;
 import dev.switchyard.raft.message.ReplicaId;
@@ -12,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftPeerId;

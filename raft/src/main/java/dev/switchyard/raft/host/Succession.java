@@ -20,9 +20,12 @@ final class Succession {
     /** After a start all load at once, and a follower that ends first is seldom ahead by more than an election costs. */
     private static final int FIRST_LOAD_TICKS = 5;
 
+    /** Later, too much of this replica's loading would be in vain. */
+    private static final int ASSIGNED_LEADERS_TICKS = 15;
+
     private final Engine engine;
     private final AtomicBoolean asking = new AtomicBoolean();
-    private int idleTicks;
+    private volatile int idleTicks;
 
     Succession(Engine engine) {
         this.engine = engine;
@@ -32,13 +35,39 @@ final class Succession {
         idleTicks = isIdleLeader() ? idleTicks + 1 : 0;
         int patience =
                 engine.loading().isPrepared() ? REPLAY_TICKS : engine.inbound().wasEverLed() ? 0 : FIRST_LOAD_TICKS;
-        if (idleTicks > patience && asking.compareAndSet(false, true)) {
-            preparedFollowers(engine).thenCompose(this::choose).whenComplete((done, failure) -> asking.set(false));
+        boolean overdue = idleTicks > patience;
+        boolean first = idleTicks > 0 && !engine.inbound().wasEverLed();
+        if ((overdue || first) && asking.compareAndSet(false, true)) {
+            followers(engine)
+                    .thenCompose(reports -> choose(reports.stream()
+                            .filter(peer ->
+                                    (overdue && couldServeSooner(peer)) || (first && isAssignedAndNoWorse(peer)))
+                            .toList()))
+                    .whenComplete((done, failure) -> asking.set(false));
         }
+    }
+
+    private boolean couldServeSooner(Report peer) {
+        return !peer.unprepared()
+                && (!engine.loading().isPrepared()
+                        || peer.appliedIndex() >= engine.last().index());
+    }
+
+    /** After a crash of all nodes, the one that wrote last may have the longest log of every group. */
+    private boolean isAssignedAndNoWorse(Report peer) {
+        return Elections.isAssigned(engine.replica().group(), peer)
+                && !engine.loading().isPrepared()
+                && idleTicks <= ASSIGNED_LEADERS_TICKS;
     }
 
     /** The reports of those to whom a leader may hand over: any other would hand straight back. */
     static CompletableFuture<List<Report>> preparedFollowers(Engine engine) {
+        return followers(engine)
+                .thenApply(reports ->
+                        reports.stream().filter(peer -> !peer.unprepared()).toList());
+    }
+
+    private static CompletableFuture<List<Report>> followers(Engine engine) {
         List<ReplicaId> answering = engine.appenders().stream()
                 .filter(Appender::isAnswering)
                 .map(Appender::followerId)
@@ -48,8 +77,7 @@ final class Succession {
                 .peers()
                 .reports(engine.replica().group(), ReplicaId.nodesOf(answering))
                 .thenApply(reports -> reports.stream()
-                        .filter(peer ->
-                                peer.replica() != null && answering.contains(peer.replica()) && !peer.unprepared())
+                        .filter(peer -> peer.replica() != null && answering.contains(peer.replica()))
                         .toList());
     }
 
@@ -61,10 +89,8 @@ final class Succession {
         Report own = engine.report();
         for (Appender appender : engine.appenders()) {
             boolean better = reports.stream()
-                    .filter(peer -> appender.followerId().equals(peer.replica())
-                            && peer.last().equals(own.last()))
-                    .anyMatch(peer -> own.unprepared()
-                            || peer.appliedIndex() >= own.last().index());
+                    .anyMatch(peer -> appender.followerId().equals(peer.replica())
+                            && peer.last().equals(own.last()));
             if (better && isIdleLeader()) {
                 var stand = StartLeaderElectionRequestProto.newBuilder()
                         .setServerRequest(Wire.header(

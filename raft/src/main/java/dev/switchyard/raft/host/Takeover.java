@@ -70,7 +70,10 @@ final class Takeover {
         // In a term that has only just begun, a candidate may be about to win, and standing would depose it.
         boolean termIsNew = termAtLastRound >= 0 && termAtLastRound != own.term();
         termAtLastRound = own.term();
-        if (leaderless && !termIsNew && shouldStand(replica.group(), own, reports)) {
+        if (leaderless
+                && !termIsNew
+                && !Elections.awaitsAssigned(engine, reports)
+                && shouldStand(replica.group(), own, reports)) {
             replica.host().runInBackground(() -> {
                 DivisionInfo info = engine.division().getInfo();
                 if (mayStand() && info.isFollower() && engine.term() == own.term()) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.protocol.DamageException;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.store.Snapshots;
+import dev.switchyard.transport.Loops;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -56,6 +57,46 @@ class LoadingTest {
         assertThat(hosts.status(slow).current()).isFalse();
 
         assertOtherTakesOverWithNothingLost();
+    }
+
+    @Test
+    void afterACrashOfAllTheAssignedLeaderLeadsThoughItsLogIsShorter() throws IOException {
+        hosts.stop(assigned());
+        hosts.append(5, 100);
+        hosts.stopAll();
+
+        ABC.forEach(name -> hosts.hindrances(name).preparation = release::join);
+        hosts.start(assigned());
+        startAllButTheAssigned();
+
+        await("it is elected", () -> assigned().equals(hosts.status(assigned()).leader()));
+    }
+
+    @Test
+    void othersWaitAMomentForAnAssignedLeaderThatDoesNotStart(@TempDir Path sameBoot) throws IOException {
+        hosts.close();
+        hosts = new Hosts(sameBoot).withMemory().found();
+        hosts.append(5, 100);
+        hosts.assertAllHeldBy(ABC);
+        hosts.stopAll();
+        long beganMs = Loops.nowMs();
+
+        startAllButTheAssigned();
+        hosts.append(1, 100);
+
+        assertThat(Loops.nowMs() - beganMs).isGreaterThanOrEqualTo(1_500);
+    }
+
+    private String assigned() {
+        return ABC.get(Math.floorMod(hosts.group.value(), ABC.size()));
+    }
+
+    private void startAllButTheAssigned() throws IOException {
+        for (String name : ABC) {
+            if (!name.equals(assigned())) {
+                hosts.start(name);
+            }
+        }
     }
 
     @ParameterizedTest
