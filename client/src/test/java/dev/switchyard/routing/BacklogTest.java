@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 class BacklogTest {
     private static final Duration PATIENCE = Duration.ofMinutes(5);
 
-    private final LogQueue queue = new LogQueue(0, RoutingPolicy.forClient(PATIENCE), new AtomicLong());
+    private LogQueue queue = new LogQueue(0, RoutingPolicy.forClient(PATIENCE), new AtomicLong());
     private int nextId;
 
     @Test
@@ -59,6 +59,22 @@ class BacklogTest {
         }
 
         assertThat(link.size()).as("seconds of the link").isLessThan(10);
+    }
+
+    @Test
+    void aGatewayThatIsCutOffGivesUpWhatIsInFlightOrWaitingButNotWhatHasJustCome() {
+        AtomicLong held = new AtomicLong();
+        queue = new LogQueue(0, RoutingPolicy.forGateway(PATIENCE, 1 << 30), held);
+        offer(100, 0);
+        queue.advance("a:1", 0, lost -> {});
+        offer(100, 10);
+        long olderBytes = held.get();
+        offer(1, 1_000);
+        long newestBytes = held.get() - olderBytes;
+
+        queue.giveUpOnOlder(700, Setback.NO_LEADER);
+
+        assertThat(held).hasValue(newestBytes);
     }
 
     @Test

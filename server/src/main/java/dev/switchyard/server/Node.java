@@ -19,6 +19,7 @@ import dev.switchyard.server.audit.BacklogRoute;
 import dev.switchyard.server.audit.RestateRoute;
 import dev.switchyard.server.control.ControlPlane;
 import dev.switchyard.server.control.Vitals;
+import dev.switchyard.server.http.HttpLimits;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.http.SenderLoops;
 import dev.switchyard.server.ingest.Ingest;
@@ -34,6 +35,8 @@ import dev.switchyard.server.ledger.LedgerService;
 import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.metrics.FinalityProbe;
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.server.overload.PressureGauge;
+import dev.switchyard.server.overload.Turnstile;
 import dev.switchyard.server.partition.IdentityCounts;
 import dev.switchyard.server.partition.IdentityRoutes;
 import dev.switchyard.server.partition.Partitions;
@@ -201,6 +204,8 @@ public final class Node implements AutoCloseable {
                 () -> (tls == null ? Instant.MAX : tls.expires()).getEpochSecond());
         Supplier<List<ReplicaStatus>> statuses =
                 () -> host.replicas().values().stream().map(Replica::status).toList();
+        Turnstile turnstile =
+                new Turnstile(HttpLimits.defaults().bodyRoom(budget) / 2, new PressureGauge(partitions::ownersLagS));
         Ingest ingest = keep(new Ingest(
                 config,
                 senders.first(),
@@ -209,6 +214,7 @@ public final class Node implements AutoCloseable {
                 control,
                 statuses,
                 new LateListRecord(bootFolder, host::isDiskProven),
+                turnstile,
                 metrics.counting(partitions),
                 metrics.counting(partitions::backfill),
                 metrics.counting(partitions::billLate)));
@@ -241,6 +247,7 @@ public final class Node implements AutoCloseable {
                 ledger,
                 reads,
                 ingest.gateway(),
+                turnstile,
                 ingest.refusals()::keepInvalid,
                 control,
                 metrics,

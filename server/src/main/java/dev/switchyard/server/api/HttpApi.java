@@ -17,6 +17,7 @@ import dev.switchyard.server.ingest.Gateway;
 import dev.switchyard.server.ingest.InvalidEvents;
 import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.server.overload.Turnstile;
 import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.server.runtime.Readers;
@@ -42,6 +43,7 @@ public final class HttpApi implements AutoCloseable {
             LedgerClient ledger,
             RowReads reads,
             Gateway gateway,
+            Turnstile turnstile,
             InvalidEvents invalid,
             ControlClient control,
             NodeMetrics metrics,
@@ -60,6 +62,7 @@ public final class HttpApi implements AutoCloseable {
         routes.add(new EventsRoute(
                         node.settings(),
                         node.gateway(),
+                        node.turnstile(),
                         node.invalid(),
                         node.metrics(),
                         node.memory(),

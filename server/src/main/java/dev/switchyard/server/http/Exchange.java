@@ -36,7 +36,7 @@ final class Exchange {
     private int heldBytes;
     private boolean hopeless;
 
-    Exchange(HttpRequest head, RouteTable router, Executor thread) {
+    Exchange(HttpRequest head, RouteTable router) {
         this.head = head;
         this.router = router;
         if (head.decoderResult().isFailure()) {
@@ -46,11 +46,6 @@ final class Exchange {
         long declared = HttpUtil.getContentLength(head, 0L);
         try {
             match = router.match(head);
-            Backlog backlog = Backlog.ofThisThread();
-            long nowNs = System.nanoTime();
-            if (sendsEvents() && !backlog.admits(thread, nowNs)) {
-                throw Backlog.refusal(backlog.turnNs(nowNs));
-            }
             reserve(match, declared);
         } catch (Problem problem) {
             refuse(problem);
@@ -67,7 +62,12 @@ final class Exchange {
         return hopeless;
     }
 
-    private boolean sendsEvents() {
+    /** Whether to answer before the rest of the body, which is then discarded. */
+    boolean isShed() {
+        return refusal != null && refusal.status() == 429;
+    }
+
+    boolean sendsEvents() {
         return routePath().equals(Route.EVENTS_PATH);
     }
 

@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +37,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
     /** Beyond the longest audit. Routes have their own timeouts; this is for one that never answers. */
     private static final Duration ANSWER_TIME = Duration.ofHours(1);
+    /** A sender that ignores Retry-After gets its next refusal no sooner, or reading its bodies would take the whole loop. */
+    private static final long LEAST_AWAY_NS = TimeUnit.SECONDS.toNanos(1);
     /** A request's target may be a whole URL, as RFC 9112 allows and some proxies leave it. */
     private static final Pattern SCHEME_AND_HOST = Pattern.compile("(?i)^https?://[^/?#]*+/?");
 
@@ -50,6 +53,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private @Nullable Exchange arriving;
     private boolean answering;
     private boolean justMoved;
+    private long welcomeNs = System.nanoTime();
     /** Null until it sends events. */
     private @Nullable SenderLoop home;
     /** The port reads it from another thread. */
@@ -137,7 +141,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         try {
             allow(limits.stall());
             if (message instanceof HttpRequest head) {
-                arriving = new Exchange(head, router, context.executor());
+                arriving = new Exchange(head, router);
                 if (!arriving.isHopeless() && HttpUtil.is100ContinueExpected(head)) {
                     context.writeAndFlush(
                             new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
@@ -148,7 +152,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 }
                 arriving.append(part.content());
             }
-            if (arriving != null && (arriving.isHopeless() || message instanceof LastHttpContent)) {
+            if (arriving != null
+                    && (arriving.isHopeless() || arriving.isShed() || message instanceof LastHttpContent)) {
                 answer(context, arriving);
             }
         } finally {
@@ -185,6 +190,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void reply(ChannelHandlerContext context, Exchange exchange, Response response) {
         countUnanswered(-1);
         exchange.release();
+        long awayNs = exchange.sendsEvents() && response.status() == 429 ? welcomeNs - System.nanoTime() : 0;
+        if (awayNs > 0) {
+            context.executor().schedule(() -> write(context, exchange, response), awayNs, TimeUnit.NANOSECONDS);
+        } else {
+            write(context, exchange, response);
+        }
+    }
+
+    private void write(ChannelHandlerContext context, Exchange exchange, Response response) {
+        if (response.status() == 429) {
+            welcomeNs = System.nanoTime() + LEAST_AWAY_NS;
+        }
         boolean keepAlive = !exchange.isHopeless() && HttpUtil.isKeepAlive(exchange.head());
         ReplyWriter writer = new ReplyWriter(context, exchange, response, replies, () -> allow(limits.stall()));
         metrics.countRequest(exchange.routePath(), writer.status());

@@ -1,5 +1,6 @@
 package dev.switchyard.server.http;
 
+import dev.switchyard.server.runtime.MemoryBudget;
 import java.time.Duration;
 
 /**
@@ -12,10 +13,15 @@ import java.time.Duration;
 public record HttpLimits(Duration idle, Duration stall, int connections, long ingestBytes) {
     private static final long MIB = 1024 * 1024;
 
+    /** As {@link #ingestBytes}, within half of what the heap has for requests. Two of the largest always fit that. */
+    public long bodyRoom(MemoryBudget memory) {
+        return Math.min(
+                ingestBytes, Math.max(memory.account(MemoryBudget.Use.REQUESTS).limitBytes() / 2, 32 * MIB));
+    }
+
     public static HttpLimits defaults() {
-        long share = Math.max(32 * MIB, Math.min(256 * MIB, Runtime.getRuntime().maxMemory() / 8));
-        // More than a core gets through in a fraction of a second would only wait until its senders sent it again.
-        long ingest = Math.min(share, 32 * MIB * Runtime.getRuntime().availableProcessors());
+        long ingest =
+                Math.max(32 * MIB, Math.min(256 * MIB, Runtime.getRuntime().maxMemory() / 8));
         // Longer than the idle time of common load balancers (60 s), so that they close first.
         return new HttpLimits(Duration.ofSeconds(120), Duration.ofSeconds(30), 20_000, ingest);
     }

@@ -25,6 +25,10 @@ public final class Problem extends RuntimeException {
         return new Problem(400, detail);
     }
 
+    int status() {
+        return status;
+    }
+
     public Response response() {
         String title = HttpResponseStatus.valueOf(status).reasonPhrase();
         Document document = new Document("about:blank", title, status, String.valueOf(getMessage()));

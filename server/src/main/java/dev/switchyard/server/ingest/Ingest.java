@@ -18,6 +18,8 @@ import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.control.TokenDoubt;
 import dev.switchyard.server.ingest.refused.LateListRecord;
 import dev.switchyard.server.ingest.refused.Refusals;
+import dev.switchyard.server.overload.ClientTurns;
+import dev.switchyard.server.overload.Turnstile;
 import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcException;
@@ -77,6 +79,7 @@ public final class Ingest implements AutoCloseable {
             ClusterLink link,
             Supplier<List<ReplicaStatus>> replicas,
             LateListRecord lateList,
+            Turnstile turnstile,
             PartitionIngress ingress,
             PartitionIngress backfill,
             PartitionIngress lateBill) {
@@ -87,10 +90,15 @@ public final class Ingest implements AutoCloseable {
 
         submissions = new Submissions(settings.partitions(), loop);
         local = refusals.around(ingress);
-        fromClients = refusals.around((partition, events) -> ClientCheck.submit(ingress, partition, events));
+        fromClients = new ClientTurns(
+                turnstile,
+                refusals.around((partition, events) -> ClientCheck.submit(ingress, partition, events)),
+                routing);
         localBackfill = refusals.aroundBackfill(backfill);
-        backfillFromClients =
-                refusals.aroundBackfill((partition, events) -> ClientCheck.submit(backfill, partition, events));
+        backfillFromClients = new ClientTurns(
+                turnstile,
+                refusals.aroundBackfill((partition, events) -> ClientCheck.submit(backfill, partition, events)),
+                routing);
         String self = config.self().peerAddress();
         RoutingPolicy policy = RoutingPolicy.forGateway(
                 GATEWAY_PATIENCE,

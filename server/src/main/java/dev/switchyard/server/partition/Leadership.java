@@ -36,6 +36,7 @@ final class Leadership implements CommitLine.Subscriber {
     private @Nullable ScheduledFuture<?> timer;
     private long timerAtMs = Long.MAX_VALUE;
     private volatile long heldS;
+    private volatile long ownersLagS;
     private boolean over;
 
     Leadership(int partition, LocalLog source, Partitions.Shared node, Consumer<UncheckedIOException> onUnread) {
@@ -137,12 +138,17 @@ final class Leadership implements CommitLine.Subscriber {
                 - node.link().retention().logS();
         long neededS = Math.min(cursors.settledS(), node.sender().forMending().neededAfterS(known, node.settings()));
         leader.allowTrimBefore(Math.min(neededS, expiredS));
+        ownersLagS = cursors.ownersS() == 0 ? 0 : cursors.timeS() - cursors.ownersS();
         heldS = cursors.settledS() == 0 ? 0 : cursors.timeS() - cursors.settledS();
     }
 
     /** How far the slowest lane is behind, and so how much log it keeps from being trimmed. */
     long heldS() {
         return heldS;
+    }
+
+    long ownersLagS() {
+        return ownersLagS;
     }
 
     void end() {

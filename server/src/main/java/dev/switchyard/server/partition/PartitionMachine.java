@@ -487,6 +487,11 @@ final class PartitionMachine implements ReplicatedMachine {
         return replica.followersLackRoom();
     }
 
+    long ownersLagS() {
+        Leadership leading = leadership;
+        return leading == null ? 0 : leading.ownersLagS();
+    }
+
     long heldS() {
         Leadership leading = leadership;
         return leading == null ? 0 : leading.heldS();

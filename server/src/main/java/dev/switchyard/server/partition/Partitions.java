@@ -343,6 +343,14 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         return shared.parking.usedBytes().getAsLong();
     }
 
+    /** As {@link #heldS}, for the lanes that windows wait for. */
+    public long ownersLagS() {
+        return machines.values().stream()
+                .mapToLong(PartitionMachine::ownersLagS)
+                .max()
+                .orElse(0);
+    }
+
     /** How far the slowest lane is behind in any partition that this node leads. */
     public long heldS() {
         return machines.values().stream()

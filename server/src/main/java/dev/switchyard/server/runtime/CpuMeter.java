@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * How busy the cores are that this process may use. The JVM's own reading ignores affinity, and counts the time that a host
  * steals from its guest as idle, which makes the worst machine of a cluster look like the best.
  */
-final class CpuMeter implements Supplier<CpuMeter.Reading> {
+public final class CpuMeter implements Supplier<CpuMeter.Reading> {
     /** The columns of /proc/stat, after a core's name. Those for guests, which follow, repeat others. */
     private static final int NICE = 1;
 
@@ -28,7 +28,7 @@ final class CpuMeter implements Supplier<CpuMeter.Reading> {
     private static final int COLUMNS = 8;
 
     /** Shares of the time since the last reading. {@code urgent} leaves out threads that give way, such as compilers. */
-    record Reading(double busy, double urgent) {
+    public record Reading(double busy, double urgent) {
         static final Reading NONE = new Reading(1, 0);
     }
 
@@ -38,7 +38,7 @@ final class CpuMeter implements Supplier<CpuMeter.Reading> {
     private BitSet cores = new BitSet();
     private long[] last = new long[COLUMNS];
 
-    CpuMeter() {
+    public CpuMeter() {
         this(
                 Path.of("/proc"),
                 Runtime.getRuntime().availableProcessors(),

@@ -26,6 +26,8 @@ import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.server.ledger.WindowRead;
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.server.overload.Pressure;
+import dev.switchyard.server.overload.Turnstile;
 import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.transport.ConnectionLimit;
 import java.lang.reflect.Proxy;
@@ -74,6 +76,7 @@ final class FakeNode implements AutoCloseable {
                 fake(LedgerClient.class),
                 reads,
                 fake(Gateway.class),
+                new Turnstile(limits.ingestBytes() / 2, () -> Pressure.NONE),
                 (events, dropped) -> CompletableFuture.completedFuture(null),
                 fake(ControlClient.class),
                 new NodeMetrics(),

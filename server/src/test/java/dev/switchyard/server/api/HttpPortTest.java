@@ -16,7 +16,6 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.api.RawClient.Reply;
-import dev.switchyard.server.http.Backlog;
 import dev.switchyard.server.http.HttpLimits;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -101,7 +100,7 @@ class HttpPortTest {
         });
         List<RawClient> senders = new ArrayList<>();
         try {
-            while (senders.size() < Backlog.ALWAYS_SERVED) {
+            while (senders.size() < 32) {
                 senders.add(new RawClient(node.port).send(head(POST, "Content-Length: " + EVENT.length()) + EVENT));
             }
             try (RawClient operator = new RawClient(node.port)) {

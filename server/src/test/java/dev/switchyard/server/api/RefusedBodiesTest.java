@@ -2,14 +2,11 @@ package dev.switchyard.server.api;
 
 import static dev.switchyard.server.api.RawClient.head;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.server.http.HttpLimits;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,17 +34,25 @@ class RefusedBodiesTest {
         hog.send(head(POST, "Expect: 100-continue", "Content-Length: " + ROOM)).read();
     }
 
-    /** Expected to fail: see the README's known issues. The test below is its control. */
     @Test
-    void aSenderIsRefusedBeforeItsBodyIsRead() throws Exception {
-        FutureTask<RawClient.Reply> reply = new FutureTask<>(sender::read);
-        sender.send(head(POST, "Content-Length: " + BODY) + " ".repeat(BODY - 1));
-        new Thread(reply).start();
+    void aSenderIsRefusedBeforeItsBodyIsReadAndKeepsItsConnection() throws IOException {
+        sender.send(head(POST, "Content-Length: " + BODY));
 
-        assertThatThrownBy(() -> reply.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        assertThat(sender.read().status()).isEqualTo(429);
+        assertThat(sender.send(" ".repeat(BODY)).get("/healthz").status()).isEqualTo(200);
+    }
 
-        sender.send(" ");
-        assertThat(reply.get().status()).isEqualTo(429);
+    @Test
+    void aSenderThatIgnoresRetryAfterIsRefusedOnlyOnceASecond() throws IOException {
+        long beganNs = System.nanoTime();
+        for (int attempt = 0; attempt < 2; attempt++) {
+            assertThat(sender.send(head(POST, "Content-Length: 2") + "[]")
+                            .read()
+                            .status())
+                    .isEqualTo(429);
+        }
+
+        assertThat(System.nanoTime() - beganNs).isGreaterThanOrEqualTo(TimeUnit.SECONDS.toNanos(1));
     }
 
     @Test

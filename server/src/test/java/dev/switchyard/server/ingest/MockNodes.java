@@ -20,6 +20,8 @@ import dev.switchyard.routing.PartitionIngress;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.ingest.refused.LateListRecord;
+import dev.switchyard.server.overload.Pressure;
+import dev.switchyard.server.overload.Turnstile;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcClient;
@@ -133,6 +135,7 @@ final class MockNodes implements AutoCloseable {
                 link(),
                 node::statuses,
                 new LateListRecord(memoryOf(node), () -> !namesWereLent),
+                new Turnstile(64 << 20, () -> Pressure.NONE),
                 (p, events) -> {
                     node.runs.incrementAndGet();
                     return node.ingress.submit(p, events);

@@ -6,26 +6,30 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.cloudevents.DecodedEvents;
 import dev.switchyard.server.http.Access;
-import dev.switchyard.server.http.Backlog;
 import dev.switchyard.server.http.HttpLimits;
+import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ingest.Gateway;
 import dev.switchyard.server.ingest.InvalidEvents;
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.server.overload.Turnstile;
 import dev.switchyard.server.runtime.MemoryAccount;
 import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.transport.ByteBudget;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/events}. */
 public final class EventsRoute {
 
-    private static final long MAX_QUEUED_NS = TimeUnit.SECONDS.toNanos(2);
     /** What an invalid event holds until the reply, though it may have been two bytes long. */
     private static final long BYTES_PER_PROBLEM = 256;
     /** The gateway copies a run, so each network thread needs only one buffer. */
@@ -34,6 +38,7 @@ public final class EventsRoute {
     private static final ThreadLocal<SmallGzip> GZIPS = ThreadLocal.withInitial(SmallGzip::new);
 
     private final Gateway gateway;
+    private final Turnstile turnstile;
     private final InvalidEvents invalid;
     private final NodeMetrics metrics;
     private final Executor decoders;
@@ -44,12 +49,14 @@ public final class EventsRoute {
     public EventsRoute(
             Settings settings,
             Gateway gateway,
+            Turnstile turnstile,
             InvalidEvents invalid,
             NodeMetrics metrics,
             MemoryBudget memory,
             HttpLimits limits,
             Executor decoders) {
         this.gateway = gateway;
+        this.turnstile = turnstile;
         this.invalid = invalid;
         this.metrics = metrics;
         this.decoders = decoders;
@@ -57,7 +64,7 @@ public final class EventsRoute {
         MemoryAccount account = memory.account(MemoryBudget.Use.REQUESTS);
         long half = account.limitBytes() / 2;
         bodies = new Route.BodyRoom(
-                new ByteBudget(Math.min(limits.ingestBytes(), Math.max(half, 2L * EventBody.MAX_BYTES))),
+                new ByteBudget(limits.bodyRoom(memory)),
                 () -> account.reachedLimit("Senders over HTTP get 429 until earlier requests are answered."));
         room = new DecodeRoom(half);
         account.watch(() -> bodies.bytes().taken() + room.takenBytes());
@@ -70,6 +77,41 @@ public final class EventsRoute {
     }
 
     private CompletableFuture<Response> post(Request request) {
+        long work = BodyGlance.work(request.headers(), request.body());
+        Turnstile.Pass atOnce = turnstile.tryEnter(work);
+        return atOnce != null ? turnstile.use(atOnce, () -> take(request)) : takeInTurn(request, work);
+    }
+
+    /** The body waits outside the heap, where the collector would copy it again and again. */
+    private CompletableFuture<Response> takeInTurn(Request request, long work) {
+        Bytes sent = request.body();
+        List<String> tenants = BodyGlance.firstTenants(request.headers(), sent);
+        Request head = request.withBody(Bytes.EMPTY);
+        ByteBuf kept = ByteBufAllocator.DEFAULT
+                .directBuffer(sent.length())
+                .writeBytes(sent.array(), sent.offset(), sent.length());
+        return turnstile
+                .await(tenants, work, sent.length())
+                .handleAsync(
+                        (pass, failure) -> {
+                            try {
+                                if (failure instanceof Turnstile.Refused refused) {
+                                    throw new Problem(
+                                            429,
+                                            "this node has too many requests waiting, and took nothing of this one",
+                                            Map.of("Retry-After", Long.toString(refused.retryAfterS())));
+                                }
+                                return turnstile.use(
+                                        pass, () -> take(head.withBody(Bytes.of(ByteBufUtil.getBytes(kept)))));
+                            } finally {
+                                kept.release();
+                            }
+                        },
+                        request.network())
+                .thenCompose(answer -> answer);
+    }
+
+    private CompletableFuture<Response> take(Request request) {
         Bytes sent = request.body();
         boolean lent = sent.length() <= Route.LENT_BODY_BYTES;
         // A small body is decoded while it is still in the core's cache.
@@ -79,17 +121,11 @@ public final class EventsRoute {
         if (text != null) {
             return submit(request, text, RUNS.get());
         }
-        long queuedNs = System.nanoTime();
         return CompletableFuture.completedFuture(lent ? request.withBody(Bytes.of(sent.copy())) : request)
-                .thenComposeAsync(queued -> submitUnlessStale(queued, queuedNs), decoders);
+                .thenComposeAsync(this::submitLarge, decoders);
     }
 
-    /** Bytes are a poor bound on this queue, since a compressed body holds ten times the work. */
-    private CompletableFuture<Response> submitUnlessStale(Request request, long queuedNs) {
-        long waitedNs = System.nanoTime() - queuedNs;
-        if (waitedNs > MAX_QUEUED_NS) {
-            throw Backlog.refusal(waitedNs);
-        }
+    private CompletableFuture<Response> submitLarge(Request request) {
         try (DecodeRoom.Turn turn = room.turn()) {
             Bytes body = request.body();
             if (EventBody.isCompressed(request.headers())) {

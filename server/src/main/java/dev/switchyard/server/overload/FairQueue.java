@@ -1,0 +1,76 @@
+package dev.switchyard.server.overload;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * Gives each tenant that waits an equal share of work, however much it has queued. An item's place is where it would finish if
+ * all tenants were served at once, which is known as self-clocked fair queueing.
+ */
+final class FairQueue<T> {
+    private static final class Line {
+        final long tenant;
+        long endsAt;
+        int items;
+
+        Line(long tenant) {
+            this.tenant = tenant;
+        }
+    }
+
+    private record Place<T>(T item, Line line, long work, long endsAt, long arrival) {}
+
+    private final Map<Long, Line> lines = new HashMap<>();
+    private final NavigableSet<Place<T>> byTurn =
+            new TreeSet<>(Comparator.<Place<T>>comparingLong(Place::endsAt).thenComparingLong(Place::arrival));
+    private final Set<Place<T>> byArrival = new LinkedHashSet<>();
+    private long served;
+    private long arrivals;
+
+    void add(T item, long tenant, long work) {
+        Line line = lines.computeIfAbsent(tenant, Line::new);
+        line.endsAt = Math.max(line.endsAt, served) + work;
+        line.items++;
+        Place<T> place = new Place<>(item, line, work, line.endsAt, arrivals++);
+        byTurn.add(place);
+        byArrival.add(place);
+    }
+
+    boolean isEmpty() {
+        return byTurn.isEmpty();
+    }
+
+    T removeNext() {
+        served = byTurn.first().endsAt;
+        return remove(byTurn.first());
+    }
+
+    /** The newest item of the tenant that has queued most. */
+    T removeLast() {
+        Place<T> last = byTurn.last();
+        last.line.endsAt -= last.work;
+        return remove(last);
+    }
+
+    T oldest() {
+        return byArrival.iterator().next().item;
+    }
+
+    T removeOldest() {
+        return remove(byArrival.iterator().next());
+    }
+
+    private T remove(Place<T> place) {
+        byTurn.remove(place);
+        byArrival.remove(place);
+        if (--place.line.items == 0) {
+            lines.remove(place.line.tenant);
+        }
+        return place.item;
+    }
+}
