@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class EventRouter implements AutoCloseable {
     private static final int MAX_REQUEST_BYTES = 2 << 20;
+    /** Enough for a verdict, if the node only seems cut off because its neighbours are down. */
+    private static final long CUT_OFF_PATIENCE_MS = 300;
     /** A node that has just started may not know of a split yet. */
     private static final int LAYOUTS_TO_SHRINK = 3;
 
@@ -43,6 +45,7 @@ public final class EventRouter implements AutoCloseable {
     private volatile Partitioner partitioner;
 
     private BooleanSupplier senderWaits = () -> false;
+    private BooleanSupplier cutOff = () -> false;
     private final RoundBeat beat = new RoundBeat(Runtime.getRuntime().availableProcessors());
     /** Whether a round is set for the next beat. There is one for as long as any event is held. */
     private boolean beating;
@@ -118,6 +121,11 @@ public final class EventRouter implements AutoCloseable {
     /** From now on, a stalled log's events end as unknown whenever a sender waits for the memory that they hold. */
     public synchronized void shedStalledWhen(BooleanSupplier waitsForMemory) {
         senderWaits = waitsForMemory;
+    }
+
+    /** While this holds, events soon end as unknown, so that their senders try another node. */
+    public synchronized void giveUpSoonWhen(BooleanSupplier isCutOff) {
+        cutOff = isCutOff;
     }
 
     /** The bytes of the events that await a verdict. */
@@ -222,6 +230,9 @@ public final class EventRouter implements AutoCloseable {
         for (LogQueue queue : queues) {
             queue.intake.dropOldSpares(nowMs);
             if (!queue.intake.isIdle()) {
+                if (cutOff.getAsBoolean()) {
+                    queue.giveUpOnOlder(nowMs - CUT_OFF_PATIENCE_MS, Setback.NO_LEADER);
+                }
                 queue.advance(leaders.leader(queue.group), nowMs, gather);
             }
         }

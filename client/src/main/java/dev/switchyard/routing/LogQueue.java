@@ -187,6 +187,11 @@ final class LogQueue {
         (part.awaited.isEmpty() ? again : repeating).add(part);
     }
 
+    void giveUpOnOlder(long createdByMs, Setback setback) {
+        recall(flight -> flight.chunk.createdMs <= createdByMs);
+        giveUpOnWaiting(createdByMs, setback);
+    }
+
     void giveUpOnAll(Setback setback) {
         recallAll();
         giveUpOnWaiting(Long.MAX_VALUE, setback);

@@ -223,6 +223,7 @@ public final class Node implements AutoCloseable {
         refusals.complete(ingest.refusals());
         clientPort.requireVersion(control::knownVersion);
         ingest.serve(clientPort, peerPort);
+        ingest.giveUpSoonWhen(host::isCutOff);
         host.onLeaderChange(ingest::leaderChanged);
 
         int port = config.self().port();

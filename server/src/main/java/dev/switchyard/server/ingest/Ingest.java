@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -129,6 +130,11 @@ public final class Ingest implements AutoCloseable {
         peerPort.register(IngestProtocol.BILL_LATE, request -> submissions.submit(localLateBill, request));
         refusals.serve(peerPort, loop);
         loop.scheduleWithFixedDelay(this::look, 0, LOOK_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** See {@link EventRouter#giveUpSoonWhen}. */
+    public void giveUpSoonWhen(BooleanSupplier isCutOff) {
+        routers().forEach(router -> router.giveUpSoonWhen(isCutOff));
     }
 
     /** Has this node's watchers told soon. */
