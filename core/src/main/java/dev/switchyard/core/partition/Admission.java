@@ -5,6 +5,7 @@ import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.block.LongNames;
 import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.core.partition.IdentityLookup.Search;
+import dev.switchyard.core.refusal.BatchRefusals;
 import dev.switchyard.core.rows.RowFloods;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Epoch;
@@ -43,6 +44,7 @@ final class Admission {
     private final EarlierKeys earlierKeys;
     private final LongNames longNames;
     final HeldTenants held;
+    final BatchRefusals refusals = new BatchRefusals();
     private final BlockWriter block;
     private final Map<Long, BlockWriter> parked = new TreeMap<>();
     private final ParkingRoom room;
@@ -138,6 +140,9 @@ final class Admission {
         identities.claim(fingerprints, inTime, remembered);
         acceptNew(codes, draft);
         keepAccepted(codes, unopened);
+        if (intake != Intake.LATE_LIST) {
+            refusals.addUntimely(codes, run::reread, logTimeS);
+        }
         return new Verdicts(
                 Verdicts.Outcome.JUDGED, logTimeS, codes, anyHeldBack ? explainHeldBack(codes) : parking.turnedAway());
     }
@@ -289,6 +294,7 @@ final class Admission {
     /** Lets go of the buffers, and of the last run. Call it just after {@link #takeBatch}. */
     void shrink() {
         block.shrink();
+        refusals.shrink();
         run = new ScannedRun(key);
         fingerprints = new Fingerprints();
         valid = new boolean[0];
@@ -300,7 +306,7 @@ final class Admission {
 
     /** How large the next batch is so far. */
     int bytes() {
-        return block.bytes() + parkedBytes + backfill.weightBytes();
+        return block.bytes() + parkedBytes + backfill.weightBytes() + refusals.bytes();
     }
 
     /** How large it can turn out, once its columns are packed. */
@@ -337,7 +343,8 @@ final class Admission {
                         block.take(checkpoint
                                 || block.dictionaryBytes()
                                         > room.dictionaryBytes().getAsLong()),
-                        backfill.take(recordedThrough))
+                        backfill.take(recordedThrough),
+                        refusals.take())
                 .encode();
     }
 }

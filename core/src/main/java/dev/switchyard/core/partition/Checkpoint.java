@@ -1,5 +1,6 @@
 package dev.switchyard.core.partition;
 
+import dev.switchyard.core.refusal.ListEnds;
 import dev.switchyard.core.timeline.EpochJson;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
@@ -27,7 +28,8 @@ public record Checkpoint(
         List<Parked> parked,
         Missing missing,
         long servedAtSplit,
-        Arrived arrived) {
+        Arrived arrived,
+        ListEnds refusals) {
     public static final Checkpoint START = new Checkpoint(-1, -1, 0, 0, 0, Routing.EMPTY, List.of());
 
     private static final int FORMAT = 3;
@@ -46,13 +48,23 @@ public record Checkpoint(
     /** With all its parked events. */
     public Checkpoint(
             long index, long barrier, long nextBatch, long timeS, long served, Routing routing, List<Parked> parked) {
-        this(index, barrier, nextBatch, timeS, served, routing, parked, Missing.NONE, 0, Arrived.NONE);
+        this(index, barrier, nextBatch, timeS, served, routing, parked, Missing.NONE, 0, Arrived.NONE, ListEnds.START);
     }
 
     /** Where a log begins that splits from another. It goes on with its parent's count of served seconds, by which their identities expire. */
     static Checkpoint ofNewLog(LogCount split, long served, Routing routing, Arrived arrived) {
         return new Checkpoint(
-                split.firstIndex(), -1, 0, split.sinceS(), served, routing, List.of(), Missing.NONE, served, arrived);
+                split.firstIndex(),
+                -1,
+                0,
+                split.sinceS(),
+                served,
+                routing,
+                List.of(),
+                Missing.NONE,
+                served,
+                arrived,
+                ListEnds.START);
     }
 
     /**
@@ -73,7 +85,7 @@ public record Checkpoint(
         long throughS = parked.stream().mapToLong(Parked::opensAtS).reduce(missing.throughS, Math::max);
         Missing all = new Missing(throughS, missing.bytes + parkedBytes());
         return new Checkpoint(
-                index, barrier, nextBatch, timeS, served, routing, List.of(), all, servedAtSplit, arrived);
+                index, barrier, nextBatch, timeS, served, routing, List.of(), all, servedAtSplit, arrived, refusals);
     }
 
     public Bytes encode() {
@@ -81,6 +93,7 @@ public record Checkpoint(
         out.putVarint(nextBatch).putVarint(timeS).putVarint(served).putJson(routing);
         out.putList(parked, run -> run.write(out));
         arrived.write(out.putVarint(missing.throughS).putVarint(missing.bytes).putVarint(servedAtSplit));
+        refusals.write(out);
         return out.bytes();
     }
 
@@ -98,6 +111,7 @@ public record Checkpoint(
                 in.getList(Parked::read),
                 whole ? Missing.NONE : new Missing(in.getVarint(), in.getVarint()),
                 whole ? 0 : in.getVarint(),
-                format <= BEFORE_ARRIVALS ? Arrived.NONE : Arrived.read(in));
+                format <= BEFORE_ARRIVALS ? Arrived.NONE : Arrived.read(in),
+                format <= BEFORE_ARRIVALS ? ListEnds.START : ListEnds.read(in));
     }
 }

@@ -4,6 +4,8 @@ import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.Dictionary;
 import dev.switchyard.core.partition.PartitionEntry.Barrier;
 import dev.switchyard.core.partition.PartitionEntry.Batch;
+import dev.switchyard.core.refusal.ListEnds;
+import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Settings;
@@ -37,6 +39,7 @@ public final class LogReader {
 
     private long servedAtSplit;
     private Arrived arrived;
+    private ListEnds refusals;
     private Routing routing;
 
     public LogReader(Settings settings, Checkpoint from) {
@@ -53,6 +56,7 @@ public final class LogReader {
         served = from.served();
         servedAtSplit = from.servedAtSplit();
         arrived = from.arrived();
+        refusals = from.refusals();
         routing = from.routing();
         parked = new ParkedEvents(from, keptBytes);
     }
@@ -85,6 +89,9 @@ public final class LogReader {
         if (batch.backfill().hasEvents()) {
             lastBackfill = Math.max(lastBackfill + 1, Backfill.serial(timeS, 1));
             listener.backfilled(lastBackfill, BlockReader.alone(batch.backfill().events()));
+        }
+        for (RefusalRun run : batch.refusals()) {
+            refusals = refusals.after(run);
         }
         if (batch.advance() != null) {
             advance(batch.advance(), listener);
@@ -123,7 +130,8 @@ public final class LogReader {
                 parked.held(),
                 parked.missing(),
                 servedAtSplit,
-                arrived);
+                arrived,
+                refusals);
     }
 
     public long index() {
@@ -149,6 +157,10 @@ public final class LogReader {
 
     long servedAtSplit() {
         return servedAtSplit;
+    }
+
+    ListEnds refusals() {
+        return refusals;
     }
 
     Arrived arrived() {

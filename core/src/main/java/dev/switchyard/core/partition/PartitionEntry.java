@@ -1,6 +1,7 @@
 package dev.switchyard.core.partition;
 
 import dev.switchyard.core.block.EventBlock;
+import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -21,11 +22,14 @@ public sealed interface PartitionEntry {
     /** A barrier with an {@link Arrival}. */
     int ARRIVAL_FORMAT = 4;
 
+    /** A batch that ends with a {@link Backfill} and {@link RefusalRun}s. */
+    int REFUSALS_FORMAT = 5;
+
     Bytes encode();
 
     static PartitionEntry decode(Bytes bytes) {
         int format = new Decoder(bytes).getByte();
-        boolean backfills = format == BACKFILL_FORMAT;
+        boolean backfills = format == BACKFILL_FORMAT || format == REFUSALS_FORMAT;
         boolean dating = format == DATING_BARRIER_FORMAT || format == ARRIVAL_FORMAT;
         Decoder in = new Decoder(bytes).expectFormat(backfills || dating ? format : FORMAT, "a partition entry");
         if (in.getBoolean()) {
@@ -39,7 +43,8 @@ public sealed interface PartitionEntry {
                 in.getBoolean() ? Advance.read(in) : null,
                 in.getList(Parked::read),
                 EventBlock.read(in),
-                backfills ? Backfill.read(in) : Backfill.NONE);
+                backfills ? Backfill.read(in) : Backfill.NONE,
+                format == REFUSALS_FORMAT ? in.getList(RefusalRun::read) : List.of());
     }
 
     /** The entry for a job that reads only each event's series, time and amount. */
@@ -99,23 +104,43 @@ public sealed interface PartitionEntry {
             @Nullable Advance advance,
             List<Parked> parked,
             EventBlock events,
-            Backfill backfill)
+            Backfill backfill,
+            List<RefusalRun> refusals)
             implements PartitionEntry {
+        /** With no refusals. */
+        public Batch(
+                long barrier,
+                long number,
+                long latestS,
+                long trimS,
+                @Nullable Advance advance,
+                List<Parked> parked,
+                EventBlock events,
+                Backfill backfill) {
+            this(barrier, number, latestS, trimS, advance, parked, events, backfill, List.of());
+        }
+
         @Override
         public Bytes encode() {
-            Encoder head = new Encoder()
-                    .putByte(backfill.isEmpty() ? FORMAT : BACKFILL_FORMAT)
-                    .putBoolean(false);
+            int format = !refusals.isEmpty() ? REFUSALS_FORMAT : backfill.isEmpty() ? FORMAT : BACKFILL_FORMAT;
+            Encoder head = new Encoder().putByte(format).putBoolean(false);
             head.putVarint(barrier).putVarint(number).putVarint(latestS).putVarint(trimS);
             head.putBoolean(advance != null);
             if (advance != null) {
                 advance.write(head);
             }
             head.putList(parked, run -> run.write(head));
-            Encoder out = new Encoder(head.size() + events.bytes() + 64).putRaw(head.bytes());
+            int bytes = head.size() + events.bytes() + 64;
+            for (RefusalRun run : refusals) {
+                bytes += run.records().length() + 32;
+            }
+            Encoder out = new Encoder(bytes).putRaw(head.bytes());
             events.write(out);
-            if (!backfill.isEmpty()) {
+            if (format != FORMAT) {
                 backfill.write(out);
+            }
+            if (format == REFUSALS_FORMAT) {
+                out.putList(refusals, run -> run.write(out));
             }
             return out.bytes();
         }

@@ -4,6 +4,7 @@ import dev.switchyard.core.Log;
 import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.partition.PartitionEntry.Barrier;
 import dev.switchyard.core.partition.PartitionEntry.Batch;
+import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
@@ -111,7 +112,7 @@ public final class PartitionLeader {
             reply.accept(Verdicts.of(Outcome.NOT_LEADER));
         } else if (run.length() > EventFormat.MAX_RUN_BYTES) {
             reply.accept(Verdicts.of(Outcome.MALFORMED));
-        } else if (catchingUp || inFlightBytes > MAX_UNAPPLIED_BYTES || inFlight.size() >= MAX_UNAPPLIED_BATCHES) {
+        } else if (catchingUp || isBackedUp()) {
             reply.accept(Verdicts.of(Outcome.OVERLOADED));
         } else {
             if (admission.mostBytes() + 3L * run.length() > MAX_BATCH_BYTES) {
@@ -134,6 +135,33 @@ public final class PartitionLeader {
             }
         }
         return null;
+    }
+
+    /** Appends refusals that it did not judge itself. Call {@link #poll} afterwards. The reply has no verdicts. */
+    public void keep(RefusalRun run, long nowMs, Consumer<Verdicts> reply) {
+        if (admission == null) {
+            reply.accept(Verdicts.of(Outcome.NOT_LEADER));
+        } else if (run.records().length() > EventFormat.MAX_RUN_BYTES) {
+            reply.accept(Verdicts.of(Outcome.MALFORMED));
+        } else if (isBackedUp()) {
+            reply.accept(Verdicts.of(Outcome.OVERLOADED));
+        } else {
+            if (admission.mostBytes() >= FULL_BATCH_BYTES) {
+                append(admission, null, nowMs);
+            }
+            admission.refusals.add(run);
+            draft.await(Verdicts.of(Outcome.JUDGED), nowMs, reply);
+            timer.arrived(nowMs, !inFlight.isEmpty());
+        }
+    }
+
+    /** Whether its barrier is applied, so that its state has all that earlier leaders answered for. */
+    public boolean isCurrent() {
+        return admission != null;
+    }
+
+    private boolean isBackedUp() {
+        return inFlightBytes > MAX_UNAPPLIED_BYTES || inFlight.size() >= MAX_UNAPPLIED_BATCHES;
     }
 
     private Verdict ifLate(Intake intake) {

@@ -4,6 +4,9 @@ import dev.switchyard.core.Log;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.partition.PartitionEntry.Batch;
+import dev.switchyard.core.refusal.ListEnd;
+import dev.switchyard.core.refusal.ListEnds;
+import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -114,7 +118,13 @@ public final class PartitionState {
 
     /** @param hint what the leader gave the log with this entry, or nothing */
     public void apply(long index, Bytes bytes, Bytes hint) {
+        apply(index, bytes, hint, (at, run) -> {});
+    }
+
+    /** @param lists is given each run of refusals with the place where it goes, before any sender hears of it */
+    public void apply(long index, Bytes bytes, Bytes hint, BiConsumer<ListEnd, RefusalRun> lists) {
         PartitionEntry entry = PartitionEntry.decode(bytes);
+        ListEnds listed = reader.refusals();
         long beforeS = reader.timeS();
         long served = reader.served();
         int logs = reader.routing().logs(settings);
@@ -130,6 +140,10 @@ public final class PartitionState {
             rehearsable = batch.events().events().length() >= LEAST_REHEARSED_BYTES;
             remember(index, batch, hint, Math.min(batch.backfill().earliestS(), beforeS - settings.latenessS()));
             note(index, batch.backfill());
+            for (RefusalRun run : batch.refusals()) {
+                lists.accept(listed.of(run.list()), run);
+                listed = listed.after(run);
+            }
             if (!batch.events().events().isEmpty() || !batch.parked().isEmpty()) {
                 dueS = Math.max(dueS, settings.sealsAtS(Window.containing(settings.smallestS(), batch.latestS() - 1)));
             }
@@ -190,6 +204,10 @@ public final class PartitionState {
             carried.addTo(all);
             identities.add(all, Long.MIN_VALUE, carried.latestS());
         }
+    }
+
+    public ListEnds refusals() {
+        return reader.refusals();
     }
 
     public Arrived arrived() {

@@ -9,6 +9,7 @@ import dev.switchyard.core.RandomEvents;
 import dev.switchyard.core.RandomEvents.Sample;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.block.ScannedRun;
+import dev.switchyard.core.refusal.ListEnds;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
@@ -199,6 +200,21 @@ class AdmissionTest {
                         Verdict.TOO_EARLY,
                         Verdict.TOO_LATE,
                         Verdict.TOO_EARLY);
+    }
+
+    @Test
+    void anEventThatIsTooLateOrTooEarlyIsInEveryReplicasListBeforeItsSenderHears() {
+        List<ListEnds> atReply = new ArrayList<>();
+        Bytes run = at(0, 1, EventFormat.nanos(NOW_S, 0), Long.MAX_VALUE);
+
+        leader.submit(run, NOW_S * 1000, 0, verdicts -> atReply.add(follower.refusals()));
+        settle();
+        leader.submit(
+                at(Long.MIN_VALUE), Intake.LATE_LIST, NOW_S * 1000, 0, verdicts -> atReply.add(follower.refusals()));
+        settle();
+
+        assertThat(atReply).map(ends -> ends.late().count()).containsExactly(2L, 2L);
+        assertThat(atReply).map(ends -> ends.invalidOrEarly().count()).containsExactly(1L, 1L);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.switchyard.core.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.refusal.ListEnds;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
@@ -51,7 +52,17 @@ class InheritanceTest {
                 .withSplit(SETTINGS)
                 .routing();
         Checkpoint late = new Checkpoint(
-                5, 0, 1, SERVED, SERVED, routing, List.of(), Checkpoint.Missing.NONE, SERVED_AT_SPLIT, arrived);
+                5,
+                0,
+                1,
+                SERVED,
+                SERVED,
+                routing,
+                List.of(),
+                Checkpoint.Missing.NONE,
+                SERVED_AT_SPLIT,
+                arrived,
+                ListEnds.START);
         return new PartitionState(
                 SETTINGS,
                 new IdentityKey(1, 2),
