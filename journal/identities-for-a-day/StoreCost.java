@@ -72,7 +72,7 @@ public class StoreCost {
         long judging = 0, applying = 0, background = 0;
         List<String> stalls = new ArrayList<>();
         for (int entry = 1; entry <= entries; entry++) {
-            makeEntry(5L * rate);
+            makeEntry(Long.getLong("resentWithinS", 5) * rate);
             long t0 = cpu();
             if (args[3].equals("leader") || entry == entries) judge(store);
             long t1 = cpu();

@@ -76,8 +76,13 @@ final class FileSearch implements IdentityLookup.Search {
         nanos = nanoTime.getAsLong() - startNanos;
     }
 
-    long nanosEach() {
-        return nanos / reads.size();
+    /** For those that are done. It keeps what they found. */
+    void dropReads() {
+        reads.clear();
+    }
+
+    long nanos() {
+        return nanos;
     }
 
     /**

@@ -2,7 +2,6 @@ package dev.switchyard.storage.identity;
 
 import dev.switchyard.core.partition.Fingerprints;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -15,12 +14,8 @@ final class Finder {
     private static final int PROMPT_READS = 8;
 
     private static final int EVENTS_PER_PROMPT_READ = 8;
-    /** Several times what a read from the page cache takes. */
-    private static final long SLOW_READ_NANOS = 20_000;
-    /** So that one pause of the thread is not taken for a slow disk. */
-    private static final long LONGEST_COUNTED_NANOS = 1_000_000;
-
-    private static final int AVERAGED_SEARCHES = 32;
+    /** They hold the last half minute or more, unless the log is very busy. */
+    private static final int RECENT_TABLES = 3;
 
     private final Volumes volumes;
     private final Screens screens;
@@ -28,11 +23,12 @@ final class Finder {
     private final Filters filters;
     private final OpenFiles files;
     private final LongSupplier nanoTime;
+    private final ReadPace pace;
     private final Probes probes = new Probes();
     /** Where each suspect is in the run. */
     private int[] places = new int[0];
 
-    private long usualReadNanos;
+    private int suspects;
 
     Finder(
             Volumes volumes,
@@ -42,6 +38,7 @@ final class Finder {
             OpenFiles files,
             LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
+        pace = new ReadPace(nanoTime);
         this.volumes = volumes;
         this.screens = screens;
         this.screening = screening;
@@ -62,56 +59,79 @@ final class Finder {
             report(finished, found);
             searchedSerial = finished.throughSerial();
         }
-        FileSearch search =
-                new FileSearch(identities.size(), volumes.tabledThroughSerial(), volumes.retirements(), nanoTime);
+        boolean first = searchedSerial < 0;
+        boolean slow = first && pace.isSlow();
         places = places.length < identities.size() ? new int[2 * identities.size()] : places;
-        boolean slow = usualReadNanos > SLOW_READ_NANOS && searchedSerial < 0;
-        int suspects = screening.screen(identities, found, !slow, places);
-        probe(identities, suspects, found, searchedSerial, search);
-        if (searchedSerial < 0) {
-            filters.find(identities, found, search);
+        suspects = screening.screen(identities, found, !slow, places);
+        if (!screens.isComplete()) {
+            for (int i = 0; i < identities.size(); i++) {
+                places[i] = i;
+            }
+            keepUnfound(identities.size(), found);
         }
-        boolean many = searchedSerial < 0
-                && search.size() > Math.max(PROMPT_READS, identities.size() / EVENTS_PER_PROMPT_READ);
+        FileSearch search = newSearch(identities);
+        if (first) {
+            // Most resends are recent, and then need not be looked up in hundreds of older tables.
+            int recent = Math.max(0, volumes.tabled().size() - RECENT_TABLES);
+            probe(identities, recent, volumes.tabled().size(), search);
+            if (!slow && search.size() > 0 && !isLong(search)) {
+                readNow(search, found);
+                keepUnfound(suspects, found);
+                search.dropReads();
+            }
+            probe(identities, 0, recent, search);
+            filters.find(identities, found, search);
+        } else {
+            probe(
+                    identities,
+                    volumes.tablesThrough(searchedSerial),
+                    volumes.tabled().size(),
+                    search);
+        }
         if (slow && search.size() == 0) {
             return find(identities, found, search);
-        } else if (slow || many) {
+        } else if (slow || (first && isLong(search))) {
             return search;
         }
+        readNow(search, found);
+        return null;
+    }
+
+    private FileSearch newSearch(Fingerprints identities) {
+        return new FileSearch(identities.size(), volumes.tabledThroughSerial(), volumes.retirements(), nanoTime);
+    }
+
+    private static boolean isLong(FileSearch search) {
+        return search.size() > Math.max(PROMPT_READS, search.identities() / EVENTS_PER_PROMPT_READ);
+    }
+
+    private void keepUnfound(int listed, boolean[] found) {
+        suspects = 0;
+        for (int k = 0; k < listed; k++) {
+            places[suspects] = places[k];
+            suspects += found[places[k]] ? 0 : 1;
+        }
+    }
+
+    private void probe(Fingerprints identities, int firstTable, int endTable, FileSearch search) {
+        if (suspects > 0) {
+            Probes.Matches read =
+                    (identity, table) -> search.add(volumes.tabled().get(table), identities, identity);
+            probes.find(identities, places, suspects, volumes.tables(), firstTable, endTable, read);
+        }
+    }
+
+    private void readNow(FileSearch search, boolean[] found) {
         if (search.size() > 0) {
             search.read(files, () -> false);
             report(search, found);
         }
-        return null;
     }
 
     private void report(FileSearch search, boolean[] found) {
         search.report(found);
         if (search.size() > 0) {
-            usualReadNanos +=
-                    (Math.min(LONGEST_COUNTED_NANOS, search.nanosEach()) - usualReadNanos) / AVERAGED_SEARCHES;
-        }
-    }
-
-    private void probe(Fingerprints identities, int suspects, boolean[] found, long searchedSerial, FileSearch search) {
-        List<Volume> tabled = volumes.tabled();
-        int first = 0;
-        while (searchedSerial >= 0
-                && first < tabled.size()
-                && tabled.get(first).last().serial() <= searchedSerial) {
-            first++;
-        }
-        int count = suspects;
-        if (!screens.isComplete()) {
-            count = 0;
-            for (int i = 0; i < identities.size(); i++) {
-                places[count] = i;
-                count += found[i] ? 0 : 1;
-            }
-        }
-        if (count > 0) {
-            Probes.Matches read = (identity, table) -> search.add(tabled.get(table), identities, identity);
-            probes.find(identities, places, count, volumes.tables(), first, read);
+            pace.note(search.size(), search.nanos());
         }
     }
 }

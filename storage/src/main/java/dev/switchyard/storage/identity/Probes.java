@@ -26,9 +26,16 @@ final class Probes {
     private int touched;
 
     /** @param places of the identities to look up */
-    void find(Fingerprints identities, int[] places, int count, TagTable[] tables, int firstTable, Matches matches) {
+    void find(
+            Fingerprints identities,
+            int[] places,
+            int count,
+            TagTable[] tables,
+            int firstTable,
+            int endTable,
+            Matches matches) {
         int pending = 0;
-        for (int table = firstTable; table < tables.length; table++) {
+        for (int table = firstTable; table < endTable; table++) {
             TagTable searched = tables[table];
             for (int k = 0; k < count; k++) {
                 identityOf[pending] = places[k];

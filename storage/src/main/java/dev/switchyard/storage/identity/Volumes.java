@@ -101,6 +101,15 @@ final class Volumes implements AutoCloseable {
         return fresh.isEmpty() ? serial : fresh.get(0).last().serial() - 1;
     }
 
+    /** How many of {@link #tabled} have no later serial. */
+    int tablesThrough(long lastSerial) {
+        int count = tabled.size();
+        while (count > 0 && tabled.get(count - 1).last().serial() > lastSerial) {
+            count--;
+        }
+        return count;
+    }
+
     /** That of the newest segment in any index. */
     long indexedThroughSerial() {
         return indexed.isEmpty() ? 0 : indexed.get(indexed.size() - 1).last().serial();

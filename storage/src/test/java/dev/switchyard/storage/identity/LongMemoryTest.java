@@ -425,6 +425,18 @@ class LongMemoryTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"0, true", "1000000, false"})
+    void readsThatOnlySometimesWaitLeaveTheThreadIfTheyTakeMuchOfItsTime(long nanosBetween, boolean leave) {
+        AtomicLong clock = new AtomicLong();
+        ReadPace pace = new ReadPace(clock::get);
+        for (int i = 0; i < 1000; i++) {
+            clock.addAndGet(300_000 + nanosBetween);
+            pace.note(10, 300_000);
+        }
+        assertThat(pace.isSlow()).isEqualTo(leave);
+    }
+
     @Test
     void whatIsAddedWhileASearchRunsIsFoundWhereverItHasGotTo() throws IOException {
         for (int generations : new int[] {0, 1, 5, 60}) {
