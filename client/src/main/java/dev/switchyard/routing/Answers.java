@@ -18,15 +18,19 @@ import java.util.Optional;
  *
  * @param verdicts one for each run, in order; empty for a run that is still being judged
  * @param ticket collects the missing ones
+ * @param strained whether work queues on the node that answers, so that sending it more would not get more done
  */
-public record Answers(List<Optional<Verdicts>> verdicts, long ticket) {
+public record Answers(List<Optional<Verdicts>> verdicts, long ticket, boolean strained) {
     /** An outcome's place here is its code on the wire. */
     private static final List<Outcome> OUTCOMES = List.of(Outcome.values());
 
     private static final int MISSING = 0xFF;
 
     public Bytes encode() {
-        Encoder out = IngestProtocol.start().putFixed(ticket).putVarint(verdicts.size());
+        Encoder out = IngestProtocol.start()
+                .putFixed(ticket)
+                .putByte(strained ? 1 : 0)
+                .putVarint(verdicts.size());
         for (Optional<Verdicts> answer : verdicts) {
             if (answer.isEmpty()) {
                 out.putByte(MISSING);
@@ -45,12 +49,13 @@ public record Answers(List<Optional<Verdicts>> verdicts, long ticket) {
     public static Answers decode(Bytes reply) {
         Decoder in = IngestProtocol.open(reply);
         long ticket = in.getFixed();
+        boolean strained = in.getByte() != 0;
         List<Optional<Verdicts>> verdicts = new ArrayList<>();
         for (int left = in.getInt(); left > 0; left--) {
             int outcome = in.getByte();
             verdicts.add(outcome == MISSING ? Optional.empty() : Optional.of(read(outcome, in)));
         }
-        return new Answers(verdicts, ticket);
+        return new Answers(verdicts, ticket, strained);
     }
 
     private static Verdicts read(int outcome, Decoder in) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sends runs in one request, then collects the answers that were not ready for its reply. */
@@ -18,6 +19,7 @@ public final class RpcCarrier implements Carrier {
     private final Rpc rpc;
     private final int method;
     private final Duration timeout;
+    private Consumer<Answers> listener = answers -> {};
 
     public RpcCarrier(Rpc rpc) {
         this(rpc, IngestProtocol.SUBMIT);
@@ -37,6 +39,12 @@ public final class RpcCarrier implements Carrier {
         this.rpc = rpc;
     }
 
+    /** Has each reply shown to the listener first. Call it before any use. */
+    public RpcCarrier telling(Consumer<Answers> newListener) {
+        listener = newListener;
+        return this;
+    }
+
     @Override
     public List<CompletableFuture<Verdicts>> carry(String address, List<Run> runs) {
         List<CompletableFuture<Verdicts>> results =
@@ -51,6 +59,7 @@ public final class RpcCarrier implements Carrier {
         if (answers.verdicts().size() != results.size()) {
             throw new MalformedException(address + " did not answer every run");
         }
+        listener.accept(answers);
         List<CompletableFuture<Verdicts>> missing = new ArrayList<>();
         for (int run = 0; run < results.size(); run++) {
             CompletableFuture<Verdicts> result = results.get(run);

@@ -12,7 +12,7 @@ class AnswersTest {
     @Test
     void everyOutcomeCrossesTheWire() {
         for (Verdicts.Outcome outcome : Verdicts.Outcome.values()) {
-            Answers sent = new Answers(List.of(Optional.of(new Verdicts(outcome, 12, new byte[0]))), 0);
+            Answers sent = new Answers(List.of(Optional.of(new Verdicts(outcome, 12, new byte[0]))), 0, true);
             Verdicts heard = Answers.decode(sent.encode()).verdicts().get(0).orElseThrow();
             assertThat(heard.outcome()).isEqualTo(outcome);
             assertThat(heard.logs()).isEqualTo(12);
@@ -22,7 +22,7 @@ class AnswersTest {
     @Test
     void anEventThatMayHaveCountedKeepsItsFlagOnTheWire() {
         byte[] codes = {Verdict.TOO_LATE.code(), Verdict.MAY_HAVE_COUNTED};
-        Answers sent = new Answers(List.of(Optional.of(new Verdicts(Verdicts.Outcome.JUDGED, 7, codes))), 0);
+        Answers sent = new Answers(List.of(Optional.of(new Verdicts(Verdicts.Outcome.JUDGED, 7, codes))), 0, true);
 
         Verdicts received = Answers.decode(sent.encode()).verdicts().get(0).orElseThrow();
 

@@ -48,7 +48,7 @@ class WireFuzzTest {
         for (Verdicts.Outcome outcome : Verdicts.Outcome.values()) {
             verdicts.add(Optional.of(new Verdicts(outcome, 1_800_000_000, new byte[] {0, 1, 5})));
         }
-        Answers answers = new Answers(verdicts, -9);
+        Answers answers = new Answers(verdicts, -9, true);
         assertThat(Answers.decode(answers.encode())).usingRecursiveComparison().isEqualTo(answers);
         fuzz(answers.encode(), Answers::decode);
     }

@@ -35,6 +35,7 @@ import dev.switchyard.server.ledger.LedgerService;
 import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.metrics.FinalityProbe;
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.server.overload.CoreShortage;
 import dev.switchyard.server.overload.PressureGauge;
 import dev.switchyard.server.overload.Turnstile;
 import dev.switchyard.server.partition.IdentityCounts;
@@ -204,8 +205,9 @@ public final class Node implements AutoCloseable {
                 () -> (tls == null ? Instant.MAX : tls.expires()).getEpochSecond());
         Supplier<List<ReplicaStatus>> statuses =
                 () -> host.replicas().values().stream().map(Replica::status).toList();
-        Turnstile turnstile =
-                new Turnstile(HttpLimits.defaults().bodyRoom(budget) / 2, new PressureGauge(partitions::ownersLagS));
+        PressureGauge pressure =
+                new PressureGauge(new CoreShortage(), partitions::runsHaveQueued, partitions::ownersLag, Loop::nowMs);
+        Turnstile turnstile = new Turnstile(HttpLimits.defaults().bodyRoom(budget) / 2, pressure::pressure);
         Ingest ingest = keep(new Ingest(
                 config,
                 senders.first(),
@@ -215,6 +217,7 @@ public final class Node implements AutoCloseable {
                 statuses,
                 new LateListRecord(bootFolder, host::isDiskProven),
                 turnstile,
+                pressure,
                 metrics.counting(partitions),
                 metrics.counting(partitions::backfill),
                 metrics.counting(partitions::billLate)));

@@ -19,6 +19,7 @@ import dev.switchyard.server.control.TokenDoubt;
 import dev.switchyard.server.ingest.refused.LateListRecord;
 import dev.switchyard.server.ingest.refused.Refusals;
 import dev.switchyard.server.overload.ClientTurns;
+import dev.switchyard.server.overload.PressureGauge;
 import dev.switchyard.server.overload.Turnstile;
 import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
@@ -81,6 +82,7 @@ public final class Ingest implements AutoCloseable {
             Supplier<List<ReplicaStatus>> replicas,
             LateListRecord lateList,
             Turnstile turnstile,
+            PressureGauge gauge,
             PartitionIngress ingress,
             PartitionIngress backfill,
             PartitionIngress lateBill) {
@@ -89,7 +91,7 @@ public final class Ingest implements AutoCloseable {
         scout = new LeaderScout(config, link, replicas);
         refusals = new Refusals(config.data(), config.self().name(), peers, link, lateList);
 
-        submissions = new Submissions(settings.partitions(), loop);
+        submissions = new Submissions(settings.partitions(), loop, gauge::isStrained);
         local = refusals.around(ingress);
         fromClients = new ClientTurns(
                 turnstile,
@@ -105,8 +107,13 @@ public final class Ingest implements AutoCloseable {
                 GATEWAY_PATIENCE,
                 Math.min(MAX_GATEWAY_BYTES, Runtime.getRuntime().maxMemory() / 16));
         toLeaders = new EventRouter(
-                settings.partitioner(), leaders, carrier(self, local, new RpcCarrier(peers)), policy, routing);
-        Carrier backfills = carrier(self, localBackfill, new RpcCarrier(peers, IngestProtocol.BACKFILL));
+                settings.partitioner(),
+                leaders,
+                carrier(self, local, new RpcCarrier(peers).telling(gauge::heard)),
+                policy,
+                routing);
+        Carrier backfills =
+                carrier(self, localBackfill, new RpcCarrier(peers, IngestProtocol.BACKFILL).telling(gauge::heard));
         backfillToLeaders = new EventRouter(settings.partitioner(), leaders, backfills, policy, routing);
         localLateBill = refusals.aroundBackfill(lateBill);
         Carrier lateBills = carrier(self, localLateBill, new RpcCarrier(peers, IngestProtocol.BILL_LATE));

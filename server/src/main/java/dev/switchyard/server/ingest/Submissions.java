@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** Serves {@link IngestProtocol#SUBMIT}, {@link IngestProtocol#RELAY} and {@link IngestProtocol#COLLECT}. */
 final class Submissions {
@@ -31,12 +32,14 @@ final class Submissions {
 
     private final int partitions;
     private final ScheduledExecutorService loop;
+    private final BooleanSupplier strained;
     private final Map<Long, List<CompletableFuture<Verdicts>>> tickets = new ConcurrentHashMap<>();
     private final RequestArrays arrays = new RequestArrays(Runtime.getRuntime().maxMemory() / 128);
     /** Random, so that no ticket is guessed, or is good again after a restart. */
     private final SecureRandom random = new SecureRandom();
 
-    Submissions(int partitions, ScheduledExecutorService loop) {
+    Submissions(int partitions, ScheduledExecutorService loop, BooleanSupplier strained) {
+        this.strained = strained;
         this.partitions = partitions;
         this.loop = loop;
     }
@@ -106,7 +109,7 @@ final class Submissions {
                 missing.add(run);
             }
         }
-        return new Answers(verdicts, missing.isEmpty() ? 0 : issueTicket(missing));
+        return new Answers(verdicts, missing.isEmpty() ? 0 : issueTicket(missing), strained.getAsBoolean());
     }
 
     private long issueTicket(List<CompletableFuture<Verdicts>> runs) {

@@ -4,8 +4,8 @@ package dev.switchyard.server.overload;
 public enum Pressure {
     /** Taking fewer events would free no core that anything waits for. */
     NONE,
-    /** Threads queue for the cores, and the node's own work is most of the cause. */
+    /** Its own work queues for the cores or for a log's thread, here or on its leaders. */
     CPU,
-    /** The same, and its workers have fallen behind the log. */
+    /** Its cores are saturated, and its workers have fallen behind the log. */
     WORKERS
 }

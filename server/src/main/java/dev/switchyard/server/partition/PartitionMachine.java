@@ -62,6 +62,7 @@ final class PartitionMachine implements ReplicatedMachine {
     private final Loop loop;
     private final Partitions.Shared node;
     private final Consumer<PartitionMachine> onClose;
+    private final AtomicLong longestQueuedMs = new AtomicLong();
     private @Nullable Open open;
     private volatile @Nullable Path restoredFrom;
     private volatile long restoredIndex;
@@ -383,7 +384,9 @@ final class PartitionMachine implements ReplicatedMachine {
     }
 
     void submit(Bytes events, Intake intake, Consumer<Verdicts> reply) {
+        long cameMs = Loop.nowMs();
         loop.execute(() -> {
+            longestQueuedMs.accumulateAndGet(Loop.nowMs() - cameMs, Math::max);
             Leadership leading = leadership;
             if (leading == null) {
                 reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
@@ -485,6 +488,10 @@ final class PartitionMachine implements ReplicatedMachine {
 
     boolean followersLackRoom() {
         return replica.followersLackRoom();
+    }
+
+    long takeLongestQueuedMs() {
+        return longestQueuedMs.getAndSet(0);
     }
 
     long ownersLagS() {

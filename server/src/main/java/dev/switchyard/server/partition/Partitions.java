@@ -68,6 +68,10 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
     private static final int LEADERS_FOR_TURNS = 16;
     private static final int TURNS = 4;
     private static final long RECORDING_WAIT_MS = 2_000;
+    /** A worker that keeps up is a tick or two behind. */
+    private static final long LAGGING_S = 3;
+    /** Longer than most pauses of the collector. */
+    private static final long QUEUED_MS = 100;
 
     /** What every partition on a node uses. */
     record Shared(
@@ -343,12 +347,18 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         return shared.parking.usedBytes().getAsLong();
     }
 
-    /** As {@link #heldS}, for the lanes that windows wait for. */
-    public long ownersLagS() {
+    /** Whether a lane that windows wait for is behind, in any partition that this node leads. */
+    public boolean ownersLag() {
+        return machines.values().stream().anyMatch(machine -> machine.ownersLagS() >= LAGGING_S);
+    }
+
+    /** Whether events have waited long for a partition's loop since the last call. */
+    public boolean runsHaveQueued() {
         return machines.values().stream()
-                .mapToLong(PartitionMachine::ownersLagS)
-                .max()
-                .orElse(0);
+                        .mapToLong(PartitionMachine::takeLongestQueuedMs)
+                        .max()
+                        .orElse(0)
+                >= QUEUED_MS;
     }
 
     /** How far the slowest lane is behind in any partition that this node leads. */

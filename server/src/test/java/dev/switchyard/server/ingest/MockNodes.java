@@ -21,6 +21,7 @@ import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.ingest.refused.LateListRecord;
 import dev.switchyard.server.overload.Pressure;
+import dev.switchyard.server.overload.PressureGauge;
 import dev.switchyard.server.overload.Turnstile;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.Rpc;
@@ -136,6 +137,7 @@ final class MockNodes implements AutoCloseable {
                 node::statuses,
                 new LateListRecord(memoryOf(node), () -> !namesWereLent),
                 new Turnstile(64 << 20, () -> Pressure.NONE),
+                new PressureGauge(() -> false, () -> false, () -> false, () -> 0),
                 (p, events) -> {
                     node.runs.incrementAndGet();
                     return node.ingress.submit(p, events);

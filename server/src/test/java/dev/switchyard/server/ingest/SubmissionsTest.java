@@ -21,7 +21,7 @@ class SubmissionsTest {
     private static final Verdicts VERDICTS = Verdicts.of(Verdicts.Outcome.IN_DOUBT);
 
     private final ScheduledExecutorService loop = Loops.start("tickets");
-    private final Submissions submissions = new Submissions(2, loop);
+    private final Submissions submissions = new Submissions(2, loop, () -> true);
     private final List<CompletableFuture<Verdicts>> runs =
             List.of(new CompletableFuture<>(), new CompletableFuture<>());
 
@@ -45,6 +45,7 @@ class SubmissionsTest {
         Answers rest = Answers.decode(reply.join());
         assertThat(rest.verdicts()).map(Optional::isPresent).containsExactly(true);
         assertThat(rest.ticket()).isZero();
+        assertThat(rest.strained()).isTrue();
     }
 
     @Test
