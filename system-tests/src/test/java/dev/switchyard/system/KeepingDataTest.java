@@ -93,7 +93,7 @@ class KeepingDataTest {
                     () -> Stream.ofNullable(old.status().certainSince()).anyMatch(forgotten::isBefore));
             TestCluster.await(
                     "every replica has forgotten them",
-                    () -> old.metric("switchyard_identities_stored").sum() == 0);
+                    () -> old.metric("switchyard_identities").sum() == 0);
             old.done("retention", "--remember", "1h");
             counted = Window.containing(2, user.sendNow("first", TENANTS));
             user.awaitSealed(Window.containing(4, counted.endS()));

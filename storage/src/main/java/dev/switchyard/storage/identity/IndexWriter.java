@@ -24,8 +24,6 @@ final class IndexWriter {
 
     private static final int LEAST_SLICE_ENTRIES = 1 << 16;
     private static final int MOST_SLICE_ENTRIES = 1 << 20;
-    /** One sync of a large file would hold up the logs' syncs behind it. */
-    private static final int BYTES_PER_SYNC = 4 << 20;
     /** A node's stores index at about the same time, and must leave the logs the last of the disk. */
     private static final int ROOM_FOR_FILES = 4;
 
@@ -75,15 +73,14 @@ final class IndexWriter {
     private void write(List<Segment> segments, SegmentReader reader, SegmentWriter writer, FileChannel out)
             throws IOException {
         int slices = file.filter().slices();
+        EarlySyncs syncs = new EarlySyncs(out, Long.MAX_VALUE);
         for (int slice = 0; slice < slices; slice++) {
             writer.requireOpen(); // A closed store keeps its memory until this ends.
             gather(slice, segments, reader);
-            writePages(slice, out);
-            writeLayers(slice, out);
-            if ((slice + 1) % (1 + BYTES_PER_SYNC / pages.length) == 0 || slice == slices - 1) {
-                out.force(false);
-            }
+            writePages(slice, syncs);
+            writeLayers(slice, syncs);
         }
+        out.force(false);
         byte[] header = file.header();
         OpenFiles.write(out, 0, header, header.length);
         out.force(false);
@@ -115,17 +112,17 @@ final class IndexWriter {
         }
     }
 
-    private void writePages(int slice, FileChannel out) throws IOException {
+    private void writePages(int slice, EarlySyncs out) throws IOException {
         int first = slice * counts.length;
         ByteBuffer view = ByteBuffer.wrap(pages).order(ByteOrder.LITTLE_ENDIAN);
         for (int page = 0; page < counts.length; page++) {
             view.putChar(page * PAGE_BYTES, (char) counts[page]);
             Checksums.seal(pages, page * PAGE_BYTES, (page + 1) * PAGE_BYTES, first + page);
         }
-        OpenFiles.write(out, file.pagePosition(first), pages, pages.length);
+        out.write(file.pagePosition(first), pages, pages.length);
     }
 
-    private void writeLayers(int slice, FileChannel out) throws IOException {
+    private void writeLayers(int slice, EarlySyncs out) throws IOException {
         for (int layer = 0; layer < Filter.LAYERS; layer++) {
             if (layer % 2 == 0) {
                 solver.solve(layers[0], layers[1]);
@@ -133,7 +130,7 @@ final class IndexWriter {
             int number = file.piece(layer, slice);
             piece.asLongBuffer().put(layers[layer % 2]);
             Checksums.seal(piece.array(), 0, piece.capacity(), number);
-            OpenFiles.write(out, file.piecePosition(number), piece.array(), piece.capacity());
+            out.write(file.piecePosition(number), piece.array(), piece.capacity());
         }
     }
 }

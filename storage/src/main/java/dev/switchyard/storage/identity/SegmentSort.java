@@ -19,6 +19,8 @@ final class SegmentSort {
     private static final int BLOCK_BUCKET_BITS = 4;
 
     private static final int LEAST_WRITE_BYTES = 128 << 10;
+    /** Its identities stay in the tail until it is written, and the next segment may come within two seconds. */
+    private static final long SYNC_PATIENCE_NANOS = 500_000_000;
 
     private final Segment segment;
     private final List<Chunk> chunks;
@@ -49,11 +51,12 @@ final class SegmentSort {
     }
 
     void writeTo(FileChannel file) throws IOException {
+        EarlySyncs syncs = new EarlySyncs(file, SYNC_PATIENCE_NANOS);
         long position = SegmentFormat.CURRENT.position(segment.header(), 0, 0);
         for (int part = 0; part < Chunk.PARTS; part++) {
             sort(part);
             if (outLength >= LEAST_WRITE_BYTES || part == Chunk.PARTS - 1) {
-                OpenFiles.write(file, position, out, outLength);
+                syncs.write(position, out, outLength);
                 position += outLength;
                 outLength = 0;
             }

@@ -185,7 +185,7 @@ final class SegmentWriter implements AutoCloseable {
             syncer.execute(this::deleteNoted);
         }
         for (Unwritten next = toWrite.peek(); next != null; next = toWrite.peek()) {
-            // No fsync: the log can rebuild a torn file. Files are synced later, for a bookmark or a snapshot.
+            // No last fsync: the log can rebuild a torn file. Files are synced later, for a bookmark or a snapshot.
             next.taker.accept(writeNow(next.segment, next.chunks, false));
             unwrittenEntries.addAndGet(-toWrite.remove().segment.count());
         }

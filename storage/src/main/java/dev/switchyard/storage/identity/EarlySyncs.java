@@ -1,0 +1,30 @@
+package dev.switchyard.storage.identity;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+
+/** Syncs a large file bit by bit as it is written. One sync of all of it would hold up the logs' syncs, and so acks. */
+final class EarlySyncs {
+    private static final int BYTES_PER_SYNC = 2 << 20;
+
+    private final FileChannel file;
+    private long patienceNanos;
+    private long unsyncedBytes;
+
+    /** @param patienceNanos once the syncs have taken so long in all, it makes no more */
+    EarlySyncs(FileChannel file, long patienceNanos) {
+        this.file = file;
+        this.patienceNanos = patienceNanos;
+    }
+
+    void write(long position, byte[] bytes, int length) throws IOException {
+        OpenFiles.write(file, position, bytes, length);
+        unsyncedBytes += length;
+        if (unsyncedBytes >= BYTES_PER_SYNC && patienceNanos > 0) {
+            long startNanos = System.nanoTime();
+            file.force(false);
+            patienceNanos -= System.nanoTime() - startNanos;
+            unsyncedBytes = 0;
+        }
+    }
+}
