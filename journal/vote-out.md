@@ -48,6 +48,7 @@ A is taken back as soon as it answers, and not once it has caught up. A log that
   working majorities in a row. A second schedule moves one cut from member to member, often just after a step, and its voters catch up quickly. An invariant on the pledge itself shows a mistake sooner still.
 - **A deadlock,** in 3 of 4,000 seeds. A replica proved its disk but had forgotten its term, and so kept its incarnation to itself. Its peers took no step on such a report, and nobody could raise its term. A proven replica now names its incarnation.
 - **A lost entry,** in 1 of 60,000 seeds of the second schedule. A process was replaced while it vouched, and ran on. Much later its partner got an old disk, reached only that process, and believed it. A process that has heard of its successor now says so in its reports.
+- **A needless wait,** in 1 of the next 60,000. A pledge that nobody had heard of was lost with its disk, and its number was used again. When a copy of that disk came back, the partner took it for a withdrawal. The one that was vouched for now wins.
 - **`chaos` found a group that was not out after 15 s.** Its leader had just started, and so excused 4 s of silence before the count began. The count now starts after a second, on followers too, with or without a leader.
 
 | Rule left out | Seeds that lose an entry or elect two leaders, of 1,000 | Seeds that break the pledge, of 2,000 |

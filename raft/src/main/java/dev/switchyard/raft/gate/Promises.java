@@ -50,7 +50,7 @@ public final class Promises {
     private Stage stage = Stage.SUSPECT;
     private volatile long incarnation;
     private long term;
-    private long exclusionProgress;
+    private long exclusionDigest = Exclusion.NONE.digest();
     private Position last = Position.START;
 
     public Promises(
@@ -68,7 +68,7 @@ public final class Promises {
             term = in.getVarint();
             last = new Position(in.getVarint(), in.getSigned());
             peers.decode(in);
-            exclusionProgress = in.hasMore() ? in.getVarint() : 0; // 0.4 noted none.
+            exclusionDigest = in.hasMore() ? in.getFixed() : exclusionDigest; // 0.4 noted none.
         }
     }
 
@@ -89,11 +89,11 @@ public final class Promises {
 
     /** Takes the exclusion that is on the disk: before {@link #checkDisk}, and after each step is stored. */
     public synchronized void noteExclusion(Exclusion onDisk) {
-        if (stage == Stage.CLAIMING && onDisk.progress() < exclusionProgress) {
+        if (stage == Stage.CLAIMING && onDisk.digest() != exclusionDigest) {
             forget();
         }
         voteOut.noteStored(onDisk);
-        exclusionProgress = voteOut.exclusion().progress();
+        exclusionDigest = onDisk.digest();
         save();
     }
 
@@ -287,7 +287,7 @@ public final class Promises {
                     .putVarint(term);
             out.putVarint(last.term()).putSigned(last.index());
             peers.encode(out);
-            out.putVarint(exclusionProgress);
+            out.putFixed(exclusionDigest);
             record.write(out.bytes());
         }
     }

@@ -60,10 +60,8 @@ public final class VoteOut {
     }
 
     synchronized void noteStored(Exclusion stored) {
-        if (stored.progress() > exclusion.progress()) {
-            exclusion = stored;
-            toHold = null;
-        }
+        exclusion = stored;
+        toHold = null;
         if (stored.equals(due)) {
             due = null;
         }
@@ -95,7 +93,8 @@ public final class VoteOut {
         }
         List<Report> all = Stream.concat(peers.stream(), Stream.of(own)).toList();
         List<ReplicaId> members = Report.newest(all).map(Report::members).orElse(List.of());
-        List<Report> inviters = inviters(peers, members);
+        List<Report> pledged = pledgedToThis(peers, members);
+        List<Report> inviters = inviters(pledged);
         // With a lost disk, one peer's number could hide a pledge to the other.
         boolean informed = gate.isOpen()
                 || gate.isDeclaredCurrent()
@@ -113,7 +112,8 @@ public final class VoteOut {
                     .or(() -> propose(peers, own));
         }
         due = mayStep ? step.orElse(null) : null;
-        return step.isEmpty() && !torn;
+        // A peer that relies on a pledge which this replica does not keep will withdraw, once it has seen that.
+        return step.isEmpty() && pledged.stream().allMatch(this::isShared);
     }
 
     /** The member whose report the gate can do without, if any. */
@@ -129,13 +129,18 @@ public final class VoteOut {
                 : null;
     }
 
-    /** Those that have pledged to this replica under a number that is new to it, the highest first. */
-    private List<Report> inviters(List<Report> peers, List<ReplicaId> members) {
+    private List<Report> pledgedToThis(List<Report> peers, List<ReplicaId> members) {
         return peers.stream()
                 .filter(peer -> peer.exclusion().stands()
                         && self.equals(peer.exclusion().partner()))
-                .filter(peer -> peer.exclusion().number() > exclusion.number())
                 .filter(peer -> members.contains(peer.replica()))
+                .toList();
+    }
+
+    /** Those whose pledge is new to this replica, the latest first. */
+    private List<Report> inviters(List<Report> pledged) {
+        return pledged.stream()
+                .filter(peer -> peer.exclusion().number() > exclusion.number() || outdates(peer.exclusion(), exclusion))
                 .sorted(Comparator.comparingLong(peer -> -peer.exclusion().number()))
                 .toList();
     }
@@ -212,7 +217,10 @@ public final class VoteOut {
                 .map(Objects::requireNonNull)
                 .anyMatch(id -> all.stream().anyMatch(report -> report.excludes(id)));
         Report partner = reportOf(exclusion.partner(), peers);
-        boolean left = partner != null && partner.exclusion().number() >= exclusion.number() && !isShared(partner);
+        boolean left = partner != null
+                && partner.exclusion().number() >= exclusion.number()
+                && !isShared(partner)
+                && !outdates(exclusion, partner.exclusion());
         return moved || (left && exclusion.stage() == Stage.WITHDRAWN)
                 ? Optional.of(Exclusion.ended(exclusion.number()))
                 : stepIf(left, Stage.WITHDRAWN);
@@ -229,6 +237,14 @@ public final class VoteOut {
                 && theirs.number() == exclusion.number()
                 && self.equals(theirs.partner())
                 && shuns(theirs.out());
+    }
+
+    /** A pledge that nobody heard of was lost with a disk, and its number used again. Now a copy of that disk is back. */
+    private static boolean outdates(Exclusion vouched, Exclusion partners) {
+        return vouched.vouches()
+                && partners.binds()
+                && vouched.number() == partners.number()
+                && !Objects.equals(vouched.out(), partners.out());
     }
 
     private boolean isBack(Exclusion of) {

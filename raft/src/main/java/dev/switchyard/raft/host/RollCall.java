@@ -38,6 +38,7 @@ final class RollCall {
     private final AtomicBoolean storing = new AtomicBoolean();
     private final AtomicInteger ticksLeftToJoinIn = new AtomicInteger();
     private volatile boolean calling;
+    private boolean loaded;
     private long ticks;
 
     RollCall(RatisReplica replica, VoteOut voteOut) {
@@ -46,8 +47,12 @@ final class RollCall {
         file = new ExclusionFile(replica.folder(), replica.id());
     }
 
+    /** Only once, since memory then knows better than a file that may be damaged. */
     void load() throws IOException {
-        replica.promises().noteExclusion(file.read());
+        if (!loaded) {
+            replica.promises().noteExclusion(file.read());
+            loaded = true;
+        }
     }
 
     void tick(Engine engine) {

@@ -1,6 +1,5 @@
 package dev.switchyard.raft.message;
 
-import java.util.EnumSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,9 +47,8 @@ public record Exclusion(
         return stage == Stage.VOUCHING || stage == Stage.AGREED;
     }
 
-    /** Grows with each step, from 0 for {@link #NONE}. */
-    public long progress() {
-        int stagesLeft = EnumSet.range(stage, Stage.ENDED).size() - 1;
-        return number * Stage.values().length - stagesLeft;
+    /** The same in every process, unlike {@code hashCode}. */
+    public long digest() {
+        return 31 * number + (stage + " " + out).hashCode();
     }
 }

@@ -151,9 +151,9 @@ final class GateSimulation {
             seats.forEach(this::start);
             int changesLeft = random.nextBoolean() ? 1 + random.nextInt(6) : Integer.MAX_VALUE;
             for (int steps = 10 << random.nextInt(6); steps > 0 && changesLeft > 0; steps--) {
-                long before = exclusionProgress();
+                List<Exclusion> before = exclusions();
                 step();
-                if (exclusionProgress() != before) {
+                if (!exclusions().equals(before)) {
                     changesLeft--;
                     Seat saved = pick(seats);
                     saved.backups.add(saved.machine.disk.copy());
@@ -163,10 +163,8 @@ final class GateSimulation {
         return calmDown();
     }
 
-    private long exclusionProgress() {
-        return seats.stream()
-                .mapToLong(seat -> seat.machine.disk.exclusion.progress())
-                .sum();
+    private List<Exclusion> exclusions() {
+        return seats.stream().map(seat -> seat.machine.disk.exclusion).toList();
     }
 
     /** Losing an entry takes several more faults, so this shows a mistake much sooner. */

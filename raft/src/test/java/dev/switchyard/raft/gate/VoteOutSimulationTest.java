@@ -36,6 +36,11 @@ class VoteOutSimulationTest {
         assertThat(brokenBy(-24_540, Flaw.NONE)).isEmpty();
     }
 
+    @Test
+    void anOldDiskWithAPledgeThatNobodyHeardOfGoesOn() {
+        assertThat(brokenBy(-9_438, Flaw.NONE)).isEmpty();
+    }
+
     @ParameterizedTest
     @CsvSource({
         "SHUNS_NOBODY, NOBODY_VOUCHES_FOR_A_BROKEN_PLEDGE",
