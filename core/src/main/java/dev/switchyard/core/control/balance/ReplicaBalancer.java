@@ -2,6 +2,7 @@ package dev.switchyard.core.control.balance;
 
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.cluster.Births;
+import dev.switchyard.core.control.cluster.Copysets;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.control.cluster.Invitations.Invitation;
 import dev.switchyard.core.control.cluster.Member;
@@ -40,6 +41,12 @@ public final class ReplicaBalancer {
     private static final int NODES_FOR_EACH_UNBURDENING = 16;
     private static final long QUIET_MS = 60_000;
 
+    private record Leaver(GroupId group, Member node, int load, int pairsEnded) {
+        static final Comparator<Leaver> BEST_FIRST = Comparator.comparingInt(Leaver::load)
+                .thenComparingInt(Leaver::pairsEnded)
+                .reversed();
+    }
+
     private final Roster roster;
     private final NodeReports census;
     private final LoadHistory history;
@@ -49,6 +56,7 @@ public final class ReplicaBalancer {
     private final Map<String, Integer> load = new HashMap<>();
     private final Map<String, Integer> logs = new HashMap<>();
     private final Map<String, Integer> incoming = new HashMap<>();
+    private final Copysets copysets;
     private final List<Member> takers;
     private final double usualCpu;
     private final int fewestLogs;
@@ -59,6 +67,7 @@ public final class ReplicaBalancer {
 
     public ReplicaBalancer(Roster roster, NodeReports census, LoadHistory history, long nowMs) {
         this.history = history;
+        copysets = new Copysets(roster.seats().size());
         room = new ReplicaRoom(roster, census, nowMs);
         this.roster = roster;
         this.census = census;
@@ -78,6 +87,7 @@ public final class ReplicaBalancer {
         searchesLeft = NODES_WEIGHED_IN_A_ROUND / Math.max(1, takers.size());
         for (GroupId group : roster.placement().keySet()) {
             roster.goalOf(group).forEach(node -> count(group, node, 1));
+            copysets.add(group, roster.goalOf(group));
             roster.newcomer(group).ifPresent(node -> incoming.merge(node, 1, Integer::sum));
         }
         fewestLogs = takers.stream().mapToInt(node -> logsOn(node.name())).min().orElse(0);
@@ -136,7 +146,7 @@ public final class ReplicaBalancer {
                     .min()
                     .orElse(0);
             still.stream().filter(GroupId::isPartition).forEach(this::relieveMemory);
-            still.forEach(group -> improve(group, least));
+            strangersFirst(still).forEach(group -> improve(group, least));
             unburden(still);
         }
         return begun.isEmpty() && ended.isEmpty()
@@ -206,10 +216,29 @@ public final class ReplicaBalancer {
         }
     }
 
+    /** No replica is copied for the sake of copysets alone. But a new node first gets those that a dead one's rebuild has scattered. */
+    private List<GroupId> strangersFirst(List<GroupId> groups) {
+        return groups.stream()
+                .map(group -> leavers(group).get(0))
+                .sorted(Leaver.BEST_FIRST)
+                .map(Leaver::group)
+                .toList();
+    }
+
+    private List<Leaver> leavers(GroupId group) {
+        return roster.members(roster.nodesOf(group)).stream()
+                .map(node -> new Leaver(
+                        group,
+                        node,
+                        loadOf(node.name()),
+                        copysets.applyTo(group) ? copysets.pairsEndedBy(node.name(), others(group, node.name())) : 0))
+                .sorted(Leaver.BEST_FIRST)
+                .toList();
+    }
+
     private void improve(GroupId group, int least) {
-        List<Member> nodes = new ArrayList<>(roster.members(roster.nodesOf(group)));
-        nodes.sort(Comparator.comparingInt(node -> -loadOf(node.name())));
-        for (Member from : nodes) {
+        for (Leaver leaver : leavers(group)) {
+            Member from = leaver.node();
             List<Member> others = others(group, from.name());
             int overlap = Placement.overlap(from, others);
             if ((overlap > 0 || loadOf(from.name()) > least + weight(group)) && movable(group, from.name())) {
@@ -295,13 +324,15 @@ public final class ReplicaBalancer {
     /** If the best node is busy, the move waits for it. */
     private void begin(GroupId group, String from, Member to) {
         boolean onlyOneFits = group.isPartition() && !census.hasMemoryForASplit(to.name(), nowMs);
-        if (incoming.getOrDefault(to.name(), 0) < (onlyOneFits ? 1 : Heartbeat.MOVES_INTO_A_NODE)) {
-            begun.put(
-                    group,
-                    roster.nodesOf(group).stream()
-                            .map(node -> node.equals(from) ? to.name() : node)
-                            .sorted()
-                            .toList());
+        if (incoming.getOrDefault(to.name(), 0)
+                < (onlyOneFits || census.isInSilentZone(roster, from, nowMs) ? 1 : Heartbeat.MOVES_INTO_A_NODE)) {
+            List<String> goal = roster.nodesOf(group).stream()
+                    .map(node -> node.equals(from) ? to.name() : node)
+                    .sorted()
+                    .toList();
+            begun.put(group, goal);
+            copysets.remove(group, roster.nodesOf(group));
+            copysets.add(group, goal);
             incoming.merge(to.name(), 1, Integer::sum);
             room.expect(group, to.name());
             count(group, to.name(), 1);
@@ -320,7 +351,8 @@ public final class ReplicaBalancer {
                         .filter(node -> !census.invitations().isPassedOver(node.name(), leaderOf(group)))
                         .filter(node -> room.fits(group, node) && suits.test(node.name()))
                         .toList(),
-                load);
+                load,
+                copysets);
     }
 
     private List<Member> others(GroupId group, String node) {
@@ -330,7 +362,9 @@ public final class ReplicaBalancer {
     }
 
     private static boolean isGone(Roster roster, NodeReports census, String node, long nowMs) {
-        return census.silentMs(node, nowMs) > roster.replaceAfterS() * 1000;
+        long silentMs = census.silentMs(node, nowMs);
+        return silentMs > roster.replaceAfterS() * 1000
+                && (silentMs > roster.replaceZoneAfterS() * 1000 || !census.isInSilentZone(roster, node, nowMs));
     }
 
     private int weight(GroupId group) {

@@ -10,7 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** What nodes have lately said of themselves. It is not replicated: a new leader starts with none. Times are monotonic. */
@@ -23,6 +25,11 @@ public final class NodeReports {
     private final Set<String> full = new TreeSet<>();
 
     private final Invitations invitations = new Invitations();
+
+    private @Nullable SilentZones silentZones;
+
+    /** Kept, because a round asks for each replica. */
+    private record SilentZones(long rosterRevision, long atMs, Set<String> names) {}
 
     public record Heard(Heartbeat beat, Map<GroupId, ReplicaStatus> replicas, long atMs, long upSinceMs) {
         public long clockOffsetMs() {
@@ -40,6 +47,7 @@ public final class NodeReports {
     public void hear(Heartbeat beat, long nowMs) {
         Map<GroupId, ReplicaStatus> replicas = new HashMap<>();
         beat.replicas().forEach(replica -> replicas.put(replica.group(), replica));
+        silentZones = null;
         Heard before = up(beat.member().name(), nowMs);
         if (before == null || before.beat().process() != beat.process()) {
             invitations.forgive(beat.member().name());
@@ -169,6 +177,27 @@ public final class NodeReports {
     public long silentMs(String node, long nowMs) {
         Heard last = heard.get(node);
         return nowMs - (last == null ? startedMs : last.atMs());
+    }
+
+    /** The zones of several nodes of which none is up. */
+    public Set<String> silentZones(Roster roster, long nowMs) {
+        if (silentZones == null || silentZones.atMs != nowMs || silentZones.rosterRevision != roster.revision()) {
+            Map<String, List<Member>> zones = roster.members().stream()
+                    .filter(member -> member.zone() != null)
+                    .collect(Collectors.groupingBy(
+                            member -> Objects.requireNonNull(member.zone()), TreeMap::new, Collectors.toList()));
+            zones.values()
+                    .removeIf(nodes ->
+                            nodes.size() == 1 || nodes.stream().anyMatch(node -> up(node.name(), nowMs) != null));
+            silentZones = new SilentZones(roster.revision(), nowMs, zones.keySet());
+        }
+        return silentZones.names;
+    }
+
+    public boolean isInSilentZone(Roster roster, String node, long nowMs) {
+        return roster.members(List.of(node)).stream()
+                .anyMatch(member ->
+                        member.zone() != null && silentZones(roster, nowMs).contains(member.zone()));
     }
 
     /** Whether a node has been silent for less than that, and others have had to take over groups that it led. */

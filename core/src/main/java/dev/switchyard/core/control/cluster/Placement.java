@@ -13,7 +13,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** Which nodes suit a group: different machines first, then different zones, then the least loaded. */
+/** Which nodes suit a group: different machines first, then different zones, then the least loaded, then the fewest new {@link Copysets}. */
 public final class Placement {
     public static final int REPLICAS = 3;
 
@@ -21,6 +21,7 @@ public final class Placement {
     private static final int NODES_TO_SPARE_THE_LEDGER = 9;
 
     private static final int FIRST_FORMAT_WITH_WEIGHTS = 3;
+    private static final int FIRST_FORMAT_WITH_COPYSETS = 4;
 
     private Placement() {}
 
@@ -35,6 +36,7 @@ public final class Placement {
         Settings settings = charter.settings();
         NavigableMap<GroupId, List<String>> placement = new TreeMap<>();
         Map<String, Integer> load = new HashMap<>();
+        Copysets copysets = new Copysets(founders.size());
         List<GroupId> groups = new ArrayList<>(List.of(GroupId.CONTROL, GroupId.LEDGER));
         groups.addAll(settings.shardGroups());
         IntStream.range(0, settings.logs()).mapToObj(GroupId::partition).forEach(groups::add);
@@ -42,23 +44,28 @@ public final class Placement {
             int weight = charter.format() < FIRST_FORMAT_WITH_WEIGHTS ? 1 : weight(group, founders.size());
             List<Member> chosen = new ArrayList<>();
             while (chosen.size() < REPLICAS) {
-                Member next = best(group, chosen, founders, load)
+                Member next = best(group, chosen, founders, load, copysets)
                         .orElseThrow(() -> new IllegalArgumentException("a cluster needs at least three nodes"));
                 chosen.add(next);
                 load.merge(next.name(), weight, Integer::sum);
             }
             placement.put(group, chosen.stream().map(Member::name).sorted().toList());
+            if (charter.format() >= FIRST_FORMAT_WITH_COPYSETS) {
+                copysets.add(group, chosen.stream().map(Member::name).toList());
+            }
         }
         return placement;
     }
 
-    /** The best node to join the others. Ties are scattered, so that a dead node's groups recover from many peers. */
+    /** The best node to join the others. Load comes before copysets, so that a dead node's groups are rebuilt on many. */
     public static Optional<Member> best(
-            GroupId group, List<Member> others, List<Member> nodes, Map<String, Integer> load) {
+            GroupId group, List<Member> others, List<Member> nodes, Map<String, Integer> load, Copysets copysets) {
         return nodes.stream()
                 .filter(node -> !others.contains(node))
                 .min(Comparator.<Member>comparingInt(node -> overlap(node, others))
                         .thenComparingInt(node -> load.getOrDefault(node.name(), 0))
+                        .thenComparingInt(
+                                node -> copysets.applyTo(group) ? copysets.pairsMadeBy(node.name(), others) : 0)
                         .thenComparingLong(node -> Hashing.komihash5_0()
                                 .hashIntIntIntToLong(group.value(), node.name().hashCode(), 0)));
     }

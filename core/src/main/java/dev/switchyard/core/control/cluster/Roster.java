@@ -26,6 +26,7 @@ public record Roster(
         long replaceAfterS,
         @Nullable Births births) {
     private static final long DEFAULT_REPLACE_AFTER_S = 60;
+    private static final int ZONE_PATIENCE = 15;
 
     /** A node has {@code started} once control has heard from it. After that it never founds a replica again. */
     public record Seat(Member member, boolean started, boolean draining) {}
@@ -34,6 +35,14 @@ public record Roster(
         NavigableMap<String, Seat> seats = new TreeMap<>();
         charter.founders().forEach(member -> seats.put(member.name(), new Seat(member, false, false)));
         return new Roster(0, seats, Placement.founding(charter), new TreeMap<>(), DEFAULT_REPLACE_AFTER_S, null);
+    }
+
+    /**
+     * For a whole zone, which mostly comes back. A rebuild would copy a third of all data over the busiest links, into too few
+     * zones, and then copy it back.
+     */
+    public long replaceZoneAfterS() {
+        return ZONE_PATIENCE * replaceAfterS;
     }
 
     public List<Member> members() {

@@ -22,6 +22,7 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Release;
 import dev.switchyard.protocol.ReplicaStatus;
@@ -154,6 +155,11 @@ public record StatusReport(
                             warnings.add(idle.version() + " does not run on " + node.name() + ": " + idle.cause()));
         }
         warnings.addAll(identityWarnings().all());
+        for (String zone : census.complete(roster, nowMs) ? census.silentZones(roster, nowMs) : Set.<String>of()) {
+            warnings.add(
+                    "No node of zone %s is up. Its replicas are rebuilt elsewhere only after %s of silence. If it will not be back, drain its nodes."
+                            .formatted(zone, Durations.format(roster.replaceZoneAfterS())));
+        }
         warnings.addAll(ReplicaWarnings.of(beats()));
         CertificateWarning.of(nodes, Instant.ofEpochMilli(nowMs + clockOffsetMs))
                 .ifPresent(warnings::add);

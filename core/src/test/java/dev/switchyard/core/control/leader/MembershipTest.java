@@ -79,10 +79,36 @@ class MembershipTest {
     }
 
     @Test
-    void aClusterWhoseZoneHasReturnedCatchesUpOnlyOnceItsReplicasAreApartAgain() {
+    void aSilentZoneIsRebuiltOnlyAfterAQuarterOfAnHourAndOneCopyAtATime() {
+        Rig rig = new Rig(Rig.members(6, 3), 22);
+        rig.down.addAll(List.of("n0", "n3"));
+        rig.copying = false;
+        rig.run(890);
+        assertThat(rig.state.roster().moves()).isEmpty();
+        assertThat(rig.status().warnings()).singleElement().asString().contains("zone z0", "15m");
+
+        rig.run(30);
+        assertThat(rig.state.roster().moves().keySet())
+                .map(rig.state.roster()::newcomer)
+                .isNotEmpty()
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void drainingASilentZoneRebuildsItAtOnce() {
         Rig rig = new Rig(Rig.members(6, 3), 22);
         rig.down.addAll(List.of("n0", "n3"));
         rig.run(10);
+        rig.down.forEach(node -> rig.done(new Command.Drain(node)));
+        rig.run(120);
+        assertThat(rig.status().caughtUp()).isTrue();
+    }
+
+    @Test
+    void aClusterWhoseZoneHasReturnedCatchesUpOnlyOnceItsReplicasAreApartAgain() {
+        Rig rig = new Rig(Rig.members(6, 3), 22);
+        rig.down.addAll(List.of("n0", "n3"));
+        rig.run(900);
         rig.runUntil(() -> rig.status().caughtUp());
 
         rig.down.clear();
