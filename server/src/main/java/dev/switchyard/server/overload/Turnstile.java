@@ -25,8 +25,8 @@ public final class Turnstile {
     static final long REQUEST_WORK = 4 << 10;
 
     private static final long LEAST_WORK_PER_CORE = 1 << 20;
-    /** A request must be read before it is refused, so those that are sent away are asked back no closer together. */
-    private static final long RETURN_GAP_MS = 5;
+    /** A body is read even if it is refused. Those that are sent away are asked back at this pace, about a twentieth of a core. */
+    private static final long RETURNING_BYTES_PER_MS = 16 << 10;
 
     private static final long MOST_AWAY_MS = 30_000;
 
@@ -161,7 +161,8 @@ public final class Turnstile {
 
     private Runnable refuse(Waiter waiter, long nowMs) {
         waitingBytes -= waiter.bytes;
-        lastReturnMs = Math.min(nowMs + MOST_AWAY_MS, Math.max(nowMs, lastReturnMs) + RETURN_GAP_MS);
+        lastReturnMs = Math.min(
+                nowMs + MOST_AWAY_MS, Math.max(nowMs, lastReturnMs) + 1 + waiter.bytes / RETURNING_BYTES_PER_MS);
         Refused refused = new Refused(Math.max(1, (lastReturnMs - nowMs) / 1000));
         return () -> waiter.turn.completeExceptionally(refused);
     }
