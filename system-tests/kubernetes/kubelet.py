@@ -102,17 +102,17 @@ class Pod(threading.Thread):
         self.path = f"{kubelet.api_root}/pods/{self.metadata['name']}"
         self.network, self.address = f"pod{number}", f"10.244.0.{number}"
         self.log = kubelet.folder / f"{self.network}-{self.metadata['name']}.log"
-        self.process, self.failed = None, False
+        self.process, self.started, self.failed = None, False, False
 
     def run(self):
         self.connect()
         self.process = self.launch()
-        started = False
         while "deletionTimestamp" not in api(self.path)[1].get("metadata", {}):
             self.failed = self.process.poll() is not None
-            started = started or self.probe("startupProbe")
-            self.report(started and self.probe("readinessProbe"))
+            self.started = self.started or self.probe("startupProbe")
+            self.report(self.started and self.probe("readinessProbe"))
             time.sleep(0.5)
+        self.started = False
         self.terminate()
         sh("ip", "netns", "delete", self.network)
         api(self.path, "DELETE", {"gracePeriodSeconds": 0, "preconditions": {"uid": self.metadata["uid"]}})
