@@ -23,6 +23,9 @@ public final class Feed implements RunListener {
      */
     private static final int PARTS = 3;
 
+    /** A busy worker must not fall far behind, but each hand-over wakes five threads. */
+    private static final int BUSY_HANDOVERS_PER_TICK = 20;
+
     /** A replica of the log. */
     public interface Source {
         PartitionState state();
@@ -59,6 +62,8 @@ public final class Feed implements RunListener {
     private long gatheredBytes;
     private long fedIndex;
     private long fedS;
+    private int entriesOfTick;
+    private int entriesOfLastTick;
     private long uncreditedBytes;
     private boolean reading;
     private boolean marked;
@@ -92,8 +97,14 @@ public final class Feed implements RunListener {
         }
         gather(new LogEntry(index, entry));
         long timeS = source.state().timeS();
-        if (timeS != fedS || worker.isBusy() || gatheredBytes >= worker.maxUncreditedBytes() / PARTS) {
+        entriesOfTick++;
+        if (timeS != fedS) {
             fedS = timeS;
+            entriesOfLastTick = entriesOfTick;
+            entriesOfTick = 0;
+            handOver();
+        } else if (gatheredBytes >= worker.maxUncreditedBytes() / PARTS
+                || (worker.isBusy() && gathered.size() * BUSY_HANDOVERS_PER_TICK >= entriesOfLastTick)) {
             handOver();
         }
     }

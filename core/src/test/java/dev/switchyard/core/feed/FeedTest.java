@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -63,6 +64,16 @@ class FeedTest {
         applyBatch(null);
         applyBatch(null);
         assertThat(handedOver).containsExactly(List.of(0L, 1L), List.of(2L));
+    }
+
+    @Test
+    void aBusyWorkerOfALogWithManyEntriesGetsSeveralAtOnce() {
+        busy = true;
+        IntStream.range(0, 98).forEach(entry -> applyBatch(null));
+        applyTick();
+        handedOver.clear();
+        IntStream.range(0, 100).forEach(entry -> applyBatch(null));
+        assertThat(handedOver).hasSize(20).allMatch(entries -> entries.size() == 5);
     }
 
     @Test
