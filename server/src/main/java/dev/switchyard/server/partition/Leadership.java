@@ -44,7 +44,7 @@ final class Leadership implements CommitLine.Subscriber {
         this.partition = partition;
         this.source = source;
         this.node = node;
-        runs = new RunQueue(source.loop(), this::poll);
+        runs = new RunQueue(turn -> source.loop().execute(() -> node.judging().time(partition, turn)), this::poll);
         Log log = new ReplicaLog(source.replica(), source.loop(), this::poll);
         leader = source.state().lead(partition, log, ThreadLocalRandom.current().nextLong());
         feeders = new LaneFeeders(

@@ -25,6 +25,7 @@ import dev.switchyard.server.ledger.CommitSender;
 import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.IdentityRoom;
+import dev.switchyard.server.runtime.JudgingTime;
 import dev.switchyard.server.runtime.LastingFailures;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.MemoryBudget;
@@ -61,7 +62,7 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
     private static final int LOOPS = Math.max(8, Math.min(16, CORES));
     /** An entry costs as much as a few thousand events, so a node's leaders share a budget of entries a second. */
     private static final long ENTRIES_PER_S =
-            Long.getLong("switchyard.entriesPerSecond", CORES < 4 ? 20L * CORES : Math.min(200, 25L * CORES));
+            Long.getLong("switchyard.entriesPerSecond", CORES < 4 ? 20L * CORES : Math.min(400, 25L * CORES));
 
     private static final long LEAST_LINGER_MS = Long.getLong("switchyard.leastLingerMs", Cadence.ROUND_MS);
     private static final long MOST_LINGER_MS = Long.getLong("switchyard.mostLingerMs", 125);
@@ -92,7 +93,8 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             AtomicInteger leading,
             WarmUp warmUp,
             WorkerWarmUp workerWarmUp,
-            ParkingRoom parking) {
+            ParkingRoom parking,
+            JudgingTime judging) {
         Cadence cadence(int partition) {
             long affordableMs = leading.get() * 1000L / ENTRIES_PER_S;
             // Routers send on these beats.
@@ -162,7 +164,8 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
                 leading,
                 warmUp,
                 workerWarmUp,
-                Parking.room(memory, machines.values()));
+                Parking.room(memory, machines.values()),
+                gauge.judging());
         loops = IntStream.range(0, LOOPS).mapToObj(i -> new Loop("partitions")).toList();
     }
 

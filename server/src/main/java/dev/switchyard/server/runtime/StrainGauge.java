@@ -30,6 +30,7 @@ public final class StrainGauge {
     private final Map<Integer, Long> intake = new ConcurrentHashMap<>();
     private final AtomicInteger asked = new AtomicInteger();
     private final AtomicInteger prompt = new AtomicInteger();
+    private final JudgingTime judging = new JudgingTime(Runtime.getRuntime().availableProcessors());
     private final Rest rest = new Rest();
     private long lookedMs;
     private int slowLooks;
@@ -56,6 +57,10 @@ public final class StrainGauge {
         }
     }
 
+    public JudgingTime judging() {
+        return judging;
+    }
+
     public void look() {
         lookedMs += 1000;
         recent.remove();
@@ -68,7 +73,12 @@ public final class StrainGauge {
         Map<GroupId, Long> perS = new HashMap<>();
         recent.forEach(look -> look.intake.forEach((log, bytes) -> perS.merge(log, bytes / RECENT_LOOKS, Long::sum)));
         strain = new Strain(
-                mean(CpuMeter.Reading::busy), mean(CpuMeter.Reading::urgent), slow, rest.lasts(lookedMs), perS);
+                mean(CpuMeter.Reading::busy),
+                mean(CpuMeter.Reading::urgent),
+                slow,
+                rest.lasts(lookedMs),
+                perS,
+                judging.look());
     }
 
     public Strain strain() {

@@ -12,12 +12,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** Doubles the logs whenever that leaves a node no more of them than it had at the founding. */
+/** Doubles the logs whenever that leaves a node no more of them than it had at the founding, or most nodes ask for it. */
 public record LogSplitter(Charter charter, ControlState state, NodeReports census, long nowMs) {
     /** By then new nodes have been given replicas, which leaves the old ones room for the split. */
     private static final long STEADY_MS = 2 * ReplicaBalancer.STEADY_MS;
     /** After this, a replica that is still missing is rebuilt from the others, as after the loss of a disk. */
     private static final long BIRTH_PATIENCE_S = 30;
+
+    /** Above this, more threads would find no cores. */
+    private static final double MOST_CPU = 0.7;
 
     /** Call it only while no replica is moving or about to. */
     public Optional<Change> split() {
@@ -26,7 +29,8 @@ public record LogSplitter(Charter charter, ControlState state, NodeReports censu
                 .filter(seat -> !seat.draining() && census.upForMs(seat.member().name(), nowMs) >= STEADY_MS)
                 .count();
         boolean wanted = doubled <= state.settings.partitions()
-                && (long) doubled * charter.founders().size() <= nodes * state.settings.logs();
+                && ((long) doubled * charter.founders().size() <= nodes * state.settings.logs()
+                        || 2 * askingFor(doubled, nodes) > nodes);
         if (!wanted || !state.roster.seats().keySet().stream().allMatch(this::isFit)) {
             return Optional.empty();
         }
@@ -35,6 +39,14 @@ public record LogSplitter(Charter charter, ControlState state, NodeReports censu
                 .forEach(node ->
                         processes.put(node.beat().member().name(), node.beat().process()));
         return Optional.of(new Change.Split(state.roster.revision(), processes));
+    }
+
+    /** One node alone may only lead a huge tenant, which a split would not divide. */
+    private long askingFor(int logs, long nodes) {
+        return census.allUp(nowMs).stream()
+                .map(node -> node.beat().strain())
+                .filter(strain -> strain.logsWanted() * nodes >= logs && strain.urgentCpu() <= MOST_CPU)
+                .count();
     }
 
     /** Until its parent's identities expire, a new replica takes as much memory as the parent. */

@@ -98,9 +98,16 @@ public record Heartbeat(
      * @param slow whether its leaders have kept most senders waiting for those seconds
      * @param slowOfLate whether they have within the last minute, or longer ago if it keeps happening
      * @param intake the bytes a second that each log was given, if it leads here
+     * @param logsWanted how many logs it has the cores to lead, if one has long kept its thread busy; or else 0
      */
-    public record Strain(double cpu, double urgentCpu, boolean slow, boolean slowOfLate, Map<GroupId, Long> intake) {
+    public record Strain(
+            double cpu, double urgentCpu, boolean slow, boolean slowOfLate, Map<GroupId, Long> intake, int logsWanted) {
         public static final Strain IDLE = new Strain(0, false, false);
+
+        /** Of a node that wants no more logs. */
+        public Strain(double cpu, double urgentCpu, boolean slow, boolean slowOfLate, Map<GroupId, Long> intake) {
+            this(cpu, urgentCpu, slow, slowOfLate, intake, 0);
+        }
 
         /** Of a node with no background work, whose logs are alike. */
         public Strain(double cpu, boolean slow, boolean slowOfLate) {

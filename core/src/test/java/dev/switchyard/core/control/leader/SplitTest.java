@@ -6,6 +6,7 @@ import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.protocol.GroupId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class SplitTest {
@@ -13,6 +14,19 @@ class SplitTest {
 
     private void grow() {
         Rig.members(6, 0).forEach(member -> rig.nodes.put(member.name(), member));
+    }
+
+    @Test
+    void logsSplitAsFarAsMostNodesAskWhileThoseHaveIdleCores() {
+        rig.strains.put("n0", new Heartbeat.Strain(0.4, 0.4, false, false, Map.of(), 4));
+        rig.strains.put("n1", new Heartbeat.Strain(0.9, 0.9, false, false, Map.of(), 4));
+        rig.run(120);
+        assertThat(rig.state.roster().hasFounded(6)).isFalse();
+
+        rig.strains.put("n1", new Heartbeat.Strain(0.4, 0.4, false, false, Map.of(), 2));
+        rig.runUntil(() -> rig.state.roster().hasFounded(6));
+        rig.run(120);
+        assertThat(rig.state.roster().hasFounded(12)).isFalse();
     }
 
     @Test
