@@ -229,12 +229,8 @@ final class RatisLog extends RaftLogBase {
         for (Appender appender : engine.appenders()) {
             through = Math.min(through, Math.max(settled, appender.getFollower().getNextIndex() - 1));
         }
-        forgetThrough(through);
-    }
-
-    void forgetThrough(long entry) {
         synchronized (lock) {
-            cache.dropThrough(Math.min(entry, syncedIndex));
+            cache.dropThrough(Math.min(through, syncedIndex));
         }
     }
 

@@ -163,13 +163,7 @@ final class ReplicaTicker {
 
     /** Followers that are more than a second behind are served from the disk. */
     private void forgetEntries() {
-        long applied = engine.division().getInfo().getLastAppliedIndex();
-        long sent = engine.appenders().stream()
-                .mapToLong(appender -> appender.getFollower().getNextIndex() - 1)
-                .min()
-                .orElse(applied);
-        long settled = recentCommits.isEmpty() ? applied : recentCommits.getFirst();
-        engine.log().forgetThrough(Math.min(applied, Math.max(sent, settled)));
+        engine.log().forgetApplied(recentCommits.isEmpty() ? Long.MAX_VALUE : recentCommits.getFirst());
     }
 
     private void standIfLeaderIsSilent() {
