@@ -34,10 +34,8 @@ public final class JudgingTime {
 
     /** Call it once a second. Returns how many logs this node asks to lead, or 0. */
     int look() {
-        boolean busy = false;
-        for (int log : spentNs.keySet()) {
-            busy |= spentNs.remove(log) > BUSY_NS_PER_S;
-        }
+        boolean busy = spentNs.values().stream().anyMatch(ns -> ns > BUSY_NS_PER_S);
+        spentNs.clear();
         busyLooks = busy ? Math.min(BUSY_LOOKS, busyLooks + 1) : Math.max(0, busyLooks - 2);
         return busyLooks == BUSY_LOOKS ? fittingLogs : 0;
     }
