@@ -8,8 +8,10 @@ import java.util.stream.Stream;
 
 /** Makes one thread's events. The same shape, stream, clock and verdicts give the same events. */
 public final class Generator {
+    /** A resend has one more than its original. */
+    public static final int MAX_UNITS = 10_000;
+
     private static final int KEPT_FOR_RESENDS = 4096;
-    private static final long MAX_UNITS = 9_999;
     private static final long STRAY_MARGIN_MS = 7_200_000;
     private static final long TOO_LATE_MARGIN_MS = 60_000;
     /** Late and early events keep this far inside the limits, so that few are refused for time spent in a queue. */
@@ -82,7 +84,7 @@ public final class Generator {
         batch.series[event] = population.randomSeries(random);
         batch.idHigh[event] = (random.nextLong() & ~0xF000L) | 0x4000L;
         batch.idLow[event] = (random.nextLong() >>> 2) | Long.MIN_VALUE;
-        batch.units[event] = 1 + (((random.nextLong() >>> 32) * MAX_UNITS) >>> 32);
+        batch.units[event] = 1 + (((random.nextLong() >>> 32) * (MAX_UNITS - 1)) >>> 32);
         batch.resent[event] = false;
     }
 

@@ -34,7 +34,9 @@ final class ZipfTable {
     int rank(long randomBits) {
         int rank = (int) (((randomBits >>> 32) * cells.length) >>> 32);
         long cell = cells[rank];
-        return (randomBits & 0xFFFF_FFFFL) < (cell >>> 32) ? rank : (int) cell;
+        // No branch, since the processor could not guess it.
+        int keeps = (int) (((randomBits & 0xFFFF_FFFFL) - (cell >>> 32)) >> 63);
+        return (rank & keeps) | ((int) cell & ~keeps);
     }
 
     /** With a positive {@code firstShare}, rank 0 has that share and the others divide the rest. */

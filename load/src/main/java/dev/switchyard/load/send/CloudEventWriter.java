@@ -2,13 +2,14 @@ package dev.switchyard.load.send;
 
 import dev.switchyard.load.generate.Batch;
 import dev.switchyard.load.generate.Details;
+import dev.switchyard.load.generate.Generator;
 import dev.switchyard.load.generate.Population;
 import dev.switchyard.load.generate.Shape;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdict;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.math.BigInteger;
+import java.math.BigDecimal;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -20,6 +21,9 @@ final class CloudEventWriter {
     private static final NameTable REGIONS = new NameTable(Details.REGIONS);
     private static final NameTable SKUS = new NameTable(Details.SKUS);
     private static final NameTable BOOLEANS = new NameTable(List.of("false", "true"));
+    private static final NameTable NUMBERS = NameTable.of(4096, Integer::toString);
+    private static final NameTable MILLISECONDS =
+            NameTable.of(1000, ms -> Integer.toString(1000 + ms).substring(1));
     private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
     private static final int MAX_EVENT_BYTES = 2048 + Prose.MOST_BYTES;
     private static final int SECONDS_CACHED = 4096;
@@ -27,8 +31,7 @@ final class CloudEventWriter {
     private final NameTable.OfLoad names;
     private final Population population;
     private final EventTemplate[] templates;
-    private final int decimals;
-    private final long unitsInOne;
+    private final NameTable values;
     private final long[] cachedSeconds = new long[SECONDS_CACHED];
     private final byte[][] cachedTexts = new byte[SECONDS_CACHED][];
     private byte[] out = new byte[0];
@@ -38,8 +41,9 @@ final class CloudEventWriter {
         this.names = names;
         population = names.population;
         templates = names.templates;
-        decimals = population.decimals();
-        unitsInOne = BigInteger.TEN.pow(decimals).longValueExact();
+        values = NameTable.of(
+                Generator.MAX_UNITS + 1,
+                units -> BigDecimal.valueOf(units, population.decimals()).toPlainString());
     }
 
     /** A JSON array of the events that have no verdict, or a batch's only event. It is valid until the next call. */
@@ -76,11 +80,11 @@ final class CloudEventWriter {
                 case TRACE -> writeTrace(low);
                 case METER -> put(names.meters, population.meterNumber(series));
                 case TIME -> writeTime(batch.timeMs[event]);
-                case VALUE -> writeValue(batch.units[event]);
+                case VALUE -> put(values, (int) batch.units[event]);
                 case REGION -> put(REGIONS, Details.region(source));
                 case SKU -> put(SKUS, Details.sku(Details.resource(series, low)));
                 case RESOURCE -> hex(Details.resource(series, low), 8);
-                case DURATION -> digits(Details.durationMs(low), 1);
+                case DURATION -> put(NUMBERS, Details.durationMs(low));
                 case CACHED -> put(BOOLEANS, Details.cached(low) ? 1 : 0);
             }
         }
@@ -115,15 +119,7 @@ final class CloudEventWriter {
 
     private void writeTime(long timeMs) {
         put(secondText(timeMs / 1000));
-        digits(timeMs % 1000, 3);
-    }
-
-    private void writeValue(long units) {
-        digits(units / unitsInOne, 1);
-        if (decimals > 0) {
-            put('.');
-            digits(units % unitsInOne, decimals);
-        }
+        put(MILLISECONDS, (int) (timeMs % 1000));
     }
 
     private byte[] secondText(long second) {
@@ -144,19 +140,6 @@ final class CloudEventWriter {
         long letters = ((nibbles + 0x0606_0606_0606_0606L) >>> 4) & 0x0101_0101_0101_0101L;
         LONGS.set(out, at, nibbles + 0x3030_3030_3030_3030L + letters * ('a' - '9' - 1));
         at += length;
-    }
-
-    private void digits(long number, int atLeast) {
-        int length = 1;
-        for (long rest = number; rest >= 10; rest /= 10) {
-            length++;
-        }
-        int start = at;
-        at += Math.max(length, atLeast);
-        long rest = number;
-        for (int i = at - 1; i >= start; i--, rest /= 10) {
-            out[i] = (byte) ('0' + rest % 10);
-        }
     }
 
     private void put(NameTable table, int number) {
