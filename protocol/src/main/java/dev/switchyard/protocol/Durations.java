@@ -10,6 +10,7 @@ import java.util.regex.Pattern;
 /** Spans of time as people write them: {@code 500ms}, {@code 2s}, {@code 1h30m}, {@code 30d}. */
 public final class Durations {
     private static final Pattern PART = Pattern.compile("(\\d{1,9})(ms|s|m|h|d)");
+    private static final Pattern WHOLE = Pattern.compile("0|(" + PART + "){1,5}");
     private static final Pattern MONTHS = Pattern.compile("M(?![sS])");
     private static final Map<String, Long> UNIT_MS =
             Map.of("ms", 1L, "s", 1_000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
@@ -18,7 +19,7 @@ public final class Durations {
 
     public static Duration parse(String text) {
         String spelled = text.strip().toLowerCase(Locale.ROOT);
-        if (!spelled.matches("0|(" + PART + "){1,5}")) {
+        if (!WHOLE.matcher(spelled).matches()) {
             throw new IllegalArgumentException("'" + text + "' is not a duration such as 500ms, 2s, 15m, 1h or 30d");
         }
         if (MONTHS.matcher(text).find()) {

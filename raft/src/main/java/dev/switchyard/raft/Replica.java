@@ -68,6 +68,12 @@ public interface Replica {
      */
     CompletableFuture<Void> confirmLeading();
 
+    /** On a follower: its word that it follows its leader now, for {@link #isConfirmedBy}. Empty if it has none to give. */
+    Bytes vouch();
+
+    /** As {@link #confirmLeading}, for a read that began before the voucher was made. It asks nobody, and may say no. */
+    boolean isConfirmedBy(Bytes voucher);
+
     /** On the leader: moves the group to these three nodes, one of which may be new. Safe to repeat. */
     CompletableFuture<Void> moveTo(List<String> nodes);
 

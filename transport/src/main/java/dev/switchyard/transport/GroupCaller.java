@@ -14,6 +14,25 @@ public interface GroupCaller {
      */
     CompletableFuture<Bytes> call(GroupId group, int method, Duration timeout, Bytes... body);
 
+    /** Groups whose replicas on this node can shorten a call. */
+    interface OwnReplicas {
+        /** See {@link GroupCaller#voucher}. */
+        Bytes voucher(GroupId group);
+
+        boolean leads(GroupId group);
+
+        /** Serves a call with no socket between. */
+        CompletableFuture<Bytes> call(int method, Bytes body);
+    }
+
+    /** A caller may ignore them, since they only save time. */
+    default void use(OwnReplicas replicas) {}
+
+    /** If this node follows the group's leader, its word that it does so now, which confirms that leader for a read. */
+    default Bytes voucher(GroupId group) {
+        return Bytes.EMPTY;
+    }
+
     /** The clock by which its timeouts run. The simulator has its own. */
     default long nowMs() {
         return System.nanoTime() / 1_000_000;

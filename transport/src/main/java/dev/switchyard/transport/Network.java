@@ -1,13 +1,17 @@
 package dev.switchyard.transport;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The threads that a process's sockets share. They drive NIO channels. */
 public final class Network implements AutoCloseable {
+    private static final ThreadLocal<EventLoop> CONNECTING_LOOP = new ThreadLocal<>();
+
     private final EventLoopGroup loops;
 
     public Network(int threads) {
@@ -22,6 +26,17 @@ public final class Network implements AutoCloseable {
     public Network(int threads, String name) {
         loops = new MultiThreadIoEventLoopGroup(
                 threads, new DefaultThreadFactory(name, true), NioIoHandler.newFactory());
+    }
+
+    /** See {@link Rpc#callOnThisLoop}. */
+    public Network withOwnConnections() {
+        loops.forEach(loop -> loop.execute(() -> CONNECTING_LOOP.set((EventLoop) loop)));
+        return this;
+    }
+
+    /** This thread's loop, if it is one of those. */
+    static @Nullable EventLoop connectingLoop() {
+        return CONNECTING_LOOP.get();
     }
 
     public EventLoopGroup loops() {

@@ -18,6 +18,14 @@ public interface Rpc extends AutoCloseable {
      */
     CompletableFuture<Bytes> call(String address, int method, Duration timeout, Bytes... body);
 
+    /**
+     * As {@link #call}. A loop of {@link Network#withOwnConnections} uses a connection of its own for it, which saves
+     * waking two threads. So use it for few addresses, and for calls whose order does not matter.
+     */
+    default CompletableFuture<Bytes> callOnThisLoop(String address, int method, Duration timeout, Bytes... body) {
+        return call(address, method, timeout, body);
+    }
+
     @Override
     void close();
 }

@@ -3,6 +3,7 @@ package dev.switchyard.transport;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Release;
 import dev.switchyard.transport.RpcException.Kind;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.ssl.SslContext;
 import java.net.InetAddress;
@@ -20,9 +21,12 @@ public final class RpcClient implements Rpc {
     private final EventLoopGroup loops;
     private final Hello hello;
     private final @Nullable SslContext tls;
-    private final Map<String, Link> links = new ConcurrentHashMap<>();
+    private final Map<Route, Link> links = new ConcurrentHashMap<>();
     private volatile Supplier<OptionalInt> activeVersion = OptionalInt::empty;
     private volatile boolean closed;
+
+    /** @param loop null for the link that all threads share */
+    private record Route(String address, @Nullable EventLoop loop) {}
 
     public RpcClient(EventLoopGroup loops, String token, @Nullable SslContext tls) {
         this(loops, token, tls, Release.THIS);
@@ -41,16 +45,29 @@ public final class RpcClient implements Rpc {
 
     @Override
     public CompletableFuture<Bytes> call(String address, int method, Duration timeout, Bytes... body) {
+        return call(new Route(address, null), method, timeout, body);
+    }
+
+    @Override
+    public CompletableFuture<Bytes> callOnThisLoop(String address, int method, Duration timeout, Bytes... body) {
+        return call(new Route(address, Network.connectingLoop()), method, timeout, body);
+    }
+
+    private Link open(Route route) {
+        EventLoop loop = route.loop != null ? route.loop : loops.next();
+        return new Link(loop, route.address, hello, () -> activeVersion.get(), tls, InetAddress::getByName);
+    }
+
+    private CompletableFuture<Bytes> call(Route route, int method, Duration timeout, Bytes[] body) {
         try {
-            Link link = links.computeIfAbsent(
-                    address,
-                    key -> new Link(loops.next(), key, hello, () -> activeVersion.get(), tls, InetAddress::getByName));
+            Link link = links.computeIfAbsent(route, this::open);
             if (closed) {
                 link.close();
             }
             return link.call(method, timeout, body);
         } catch (IllegalArgumentException | RejectedExecutionException e) {
-            return CompletableFuture.failedFuture(new RpcException(Kind.UNREACHABLE, address + ": " + e.getMessage()));
+            return CompletableFuture.failedFuture(
+                    new RpcException(Kind.UNREACHABLE, route.address + ": " + e.getMessage()));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.switchyard.transport;
 
+import dev.switchyard.protocol.Bytes;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelFactory;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -59,6 +61,15 @@ public final class RpcServer implements RpcRegistry, AutoCloseable {
         if (method <= Frame.HELLO || method > 255 || handlers.putIfAbsent(method, handler) != null) {
             throw new IllegalArgumentException("method " + method + " is taken or out of range");
         }
+    }
+
+    /** Serves a call of this process's own, on the caller's thread. The handler may keep the body. */
+    public CompletableFuture<Bytes> callHere(int method, Bytes body) {
+        RpcHandler handler = handlers.get(method);
+        return handler == null
+                ? CompletableFuture.failedFuture(
+                        new RpcException(RpcException.Kind.UNREACHABLE, "method " + method + " is not served yet"))
+                : CompletableFuture.completedFuture(body).thenCompose(handler::handle);
     }
 
     /** From now on, refuses every call from a release that does not support the cluster's version, if that is known. */

@@ -118,6 +118,11 @@ final class LiveWindow {
         return table.rows();
     }
 
+    /** See {@link SpillTable#rowsFor}. */
+    RunSet rowsFor(int bucket) {
+        return table.rowsFor(bucket);
+    }
+
     /** As {@link #rows}, with the waiting amendments through a tick. */
     RunSet rowsThrough(long tickS) {
         List<RunSet> parts = new ArrayList<>(List.of(table.rows()));

@@ -24,6 +24,7 @@ import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
@@ -235,15 +236,22 @@ final class WindowBook {
         Origin origin = restoration.origin(window);
         if (!isFinal(window)) {
             WindowRows pending = new WindowRows(window, null, false, origin, List.of());
-            return () -> new WindowScan(pending, Source.empty());
+            return new Quick<>(() -> new WindowScan(pending, Source.empty()));
         }
         LiveWindow held = live.get(window);
         WindowHeader header = finalHeader(window, held);
         if (header.sealed()) {
             return () -> archive.read(header, origin, wanted, traced);
         }
-        Rows rows = held == null ? RunSet.NONE : held.rows();
-        return () -> new WindowScan(new WindowRows(window, header, false, origin, List.of()), wanted.from(rows));
+        WindowRows head = new WindowRows(window, header, false, origin, List.of());
+        String tenant = wanted.tenant();
+        if (held == null || wanted.equals(Selection.NONE)) {
+            return new Quick<>(() -> new WindowScan(head, Source.empty()));
+        }
+        RunSet rows = tenant == null ? held.rows() : held.rowsFor(Partitioner.bucket(tenant));
+        return Quick.onlyIf(
+                tenant != null && rows.isQuickFor(Partitioner.bucket(tenant)),
+                () -> new WindowScan(head, wanted.from(rows)));
     }
 
     /** On a shard: as {@link #read}, for a state that the root has shown. Null if this replica is before it or past it. */

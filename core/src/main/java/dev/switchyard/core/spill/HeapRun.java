@@ -146,18 +146,23 @@ public final class HeapRun implements Run {
 
     @Override
     public Source<Page> pagesOf(int bucket, byte[] mark) {
-        int first = Arrays.binarySearch(buckets, 0, pages, (char) bucket);
-        if (first < 0) {
-            return Source.empty();
+        return new Reader(firstPageFrom(bucket), firstPageFrom(bucket + 1), BucketSet.ALL);
+    }
+
+    int bytesOf(int bucket) {
+        return offsets[firstPageFrom(bucket + 1)] - offsets[firstPageFrom(bucket)];
+    }
+
+    /** Buckets are hashes, so a guess lands within a cache line or two, where a binary search would miss seven times. */
+    private int firstPageFrom(int bucket) {
+        int page = (int) ((long) pages * bucket / Partitioner.BUCKETS);
+        while (page > 0 && buckets[page - 1] >= bucket) {
+            page--;
         }
-        int end = first + 1;
-        while (first > 0 && buckets[first - 1] == bucket) {
-            first--;
+        while (page < pages && buckets[page] < bucket) {
+            page++;
         }
-        while (end < pages && buckets[end] == bucket) {
-            end++;
-        }
-        return new Reader(first, end, BucketSet.ALL);
+        return page;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.switchyard.core.spill;
 
 import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.rows.RowSums;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -16,8 +17,10 @@ import java.util.List;
 public record RunSet(List<RunPart> runs, List<Bytes> loose) implements Rows {
     public static final RunSet NONE = new RunSet(List.of(), List.of());
 
-    /** A run of this size has a few rows in each page, and a tenant's read searches so much in a fraction of a millisecond. */
+    /** A run of this size has a few rows in each page. */
     public static final int LOOSE_BYTES = 512 * 1024;
+
+    private static final int MOST_QUICK_BYTES = 128 * 1024;
 
     public static RunSet join(List<RunSet> parts) {
         return new RunSet(
@@ -74,8 +77,26 @@ public record RunSet(List<RunPart> runs, List<Bytes> loose) implements Rows {
             }
         }
         loose.forEach(block -> RowReader.copyRowsOf(name, block, unsorted));
+        if (sources.isEmpty() && unsorted.size() <= Page.BYTES) {
+            return Source.of(List.of(new RowSums().of(unsorted.bytes())));
+        }
         sources.add(Source.of(List.of(new Page(bucket, unsorted.bytes(), false))));
         return PageMerge.of(sources).map(Page::rows);
+    }
+
+    /** Whether reading one of the bucket's tenants needs no file, and takes a fraction of a millisecond. */
+    public boolean isQuickFor(int bucket) {
+        long bytes = 0;
+        for (RunPart part : runs) {
+            if (!(part.run instanceof HeapRun run)) {
+                return false;
+            }
+            bytes += run.bytesOf(bucket);
+        }
+        for (Bytes block : loose) {
+            bytes += block.length();
+        }
+        return bytes <= MOST_QUICK_BYTES;
     }
 
     public long[] countsByBucket() {

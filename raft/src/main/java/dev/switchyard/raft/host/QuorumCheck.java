@@ -1,5 +1,6 @@
 package dev.switchyard.raft.host;
 
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import java.util.Collection;
@@ -26,6 +27,7 @@ final class QuorumCheck {
         this.engine = engine;
         term = engine.replica().leadingTerm();
         configuration = engine.division().getRaftConf();
+        agreed.add(engine.server().getId());
     }
 
     /** See {@code Replica#confirmLeading}. */
@@ -35,8 +37,35 @@ final class QuorumCheck {
         return check.majority.thenRun(check::requireSameTerm);
     }
 
+    /** See {@code Replica#vouch}. */
+    static Bytes vouch(RatisReplica replica) {
+        try {
+            Voucher voucher = Voucher.of(replica);
+            return voucher == null ? Bytes.EMPTY : voucher.encode();
+        } catch (RpcException closedOrBehindItsGate) {
+            return Bytes.EMPTY;
+        }
+    }
+
+    /** See {@code Replica#isConfirmedBy}. */
+    static boolean isPassedWith(Bytes encoded, RatisReplica replica) {
+        if (encoded.isEmpty()) {
+            return false;
+        }
+        try {
+            QuorumCheck check = new QuorumCheck(replica.running());
+            Voucher voucher = Voucher.decode(encoded);
+            if (voucher.upholds(replica, check.term)) {
+                check.count(RaftPeerId.valueOf(voucher.follower().toString()));
+            }
+            check.requireSameTerm();
+            return check.majority.isDone();
+        } catch (RpcException notLeading) {
+            return false;
+        }
+    }
+
     private void ask() {
-        agreed.add(engine.server().getId());
         List<CompletableFuture<Void>> answers = engine.appenders().stream()
                 .map(appender -> appender.isFollowedIn(term).thenAccept(followed -> {
                     if (followed) {

@@ -76,6 +76,16 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public Bytes vouch() {
+        return QuorumCheck.vouch(replica);
+    }
+
+    @Override
+    public boolean isConfirmedBy(Bytes voucher) {
+        return QuorumCheck.isPassedWith(voucher, replica);
+    }
+
+    @Override
     public CompletableFuture<Void> trim(long index, SnapshotWriter writer) {
         return HostContext.attempt(() -> replica.keeper().trim(index, writer));
     }

@@ -75,7 +75,9 @@ public record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
         String address = addresses.apply(node);
         return address == null
                 ? CompletableFuture.failedFuture(new RpcException(Kind.UNREACHABLE, node + " has no known address"))
-                : rpc.call(address, method, timeout, body);
+                : method == TERM
+                        ? rpc.callOnThisLoop(address, method, timeout, body)
+                        : rpc.call(address, method, timeout, body);
     }
 
     /** Fails if that node knows its snapshot to be damaged. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.raft.Replica;
+import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.transport.RpcException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -116,6 +117,31 @@ class ReplicationTest {
             assertThatThrownBy(
                             () -> hosts.machine(leader).replica.confirmLeading().join())
                     .hasRootCauseInstanceOf(RpcException.class);
+        }
+    }
+
+    @Test
+    void aFollowersVoucherConfirmsOnlyItsOwnLeaderInItsTermAndIncarnation() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(5, 100);
+            hosts.assertAllHeldBy(ABC);
+            Replica leader = hosts.machine(hosts.leader()).replica;
+            Replica third = hosts.machine(hosts.followers().get(1)).replica;
+            Voucher good = Voucher.decode(
+                    hosts.machine(hosts.followers().get(0)).replica.vouch());
+            ReplicaId by = good.follower();
+            long term = good.promisedTerm();
+
+            assertThat(leader.isConfirmedBy(good.encode())).isTrue();
+            assertThat(third.isConfirmedBy(good.encode())).isFalse();
+            assertThat(leader.isConfirmedBy(leader.vouch())).isFalse();
+            assertThat(List.of(
+                            new Voucher(by, good.incarnation(), term + 1, good.leader(), good.leaderAtLeast()),
+                            new Voucher(by, -1, term, good.leader(), good.leaderAtLeast()),
+                            new Voucher(by, good.incarnation(), term, good.leader(), Long.MAX_VALUE),
+                            new Voucher(by, good.incarnation(), term, by.toString(), 0),
+                            new Voucher(new ReplicaId("stranger", 0), 1, term, good.leader(), good.leaderAtLeast())))
+                    .noneMatch(bad -> leader.isConfirmedBy(bad.encode()));
         }
     }
 

@@ -42,7 +42,7 @@ public final class HttpPort implements AutoCloseable {
     private static final int ACCEPTS_PER_TURN = 1024;
 
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE, true);
-    private final Network front = Network.withOneLoopFor(4, "http");
+    private final Network front = Network.withOneLoopFor(4, "http").withOwnConnections();
     private final AtomicInteger accepted = new AtomicInteger();
     private final Map<EventLoop, HandshakeQueue> lobbies = new ConcurrentHashMap<>();
     private final ServerBootstrap bootstrap;

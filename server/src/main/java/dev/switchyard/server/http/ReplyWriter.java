@@ -30,8 +30,9 @@ final class ReplyWriter {
     /** A socket's buffer takes about this much at once. */
     private static final int LARGE_BYTES = 512 * 1024;
 
-    private static final byte[] PLAIN_HEAD =
-            ("HTTP/1.1 200 OK\r\ncontent-type: " + Response.JSON + "\r\ncontent-length: ").getBytes(US_ASCII);
+    private static final byte[] PLAIN_HEAD = plainHead("");
+    private static final byte[] PLAIN_READ_HEAD =
+            plainHead("cache-control: no-store\r\nX-Content-Type-Options: nosniff\r\n");
 
     private final ChannelHandlerContext context;
     private final HttpRequest request;
@@ -54,13 +55,18 @@ final class ReplyWriter {
         response = held == null ? room.refusal(exchange.reader()).response() : wanted;
     }
 
+    private static byte[] plainHead(String moreLines) {
+        return ("HTTP/1.1 200 OK\r\ncontent-type: " + Response.JSON + "\r\n" + moreLines + "content-length: ")
+                .getBytes(US_ASCII);
+    }
+
     int status() {
         return response.status();
     }
 
     /** Runs {@code then} once all is written, unless the connection is closed. */
     void write(boolean keepAliveWanted, Runnable then) {
-        if (keepAliveWanted && isPlainAnswerToPost()) {
+        if (keepAliveWanted && isPlain()) {
             writeAtOnce(then);
             return;
         }
@@ -93,9 +99,9 @@ final class ReplyWriter {
     }
 
     /** Nearly every reply is one of these. */
-    private boolean isPlainAnswerToPost() {
+    private boolean isPlain() {
         return status() == 200
-                && request.method().equals(HttpMethod.POST)
+                && !isHead()
                 && request.protocolVersion().equals(HttpVersion.HTTP_1_1)
                 && response.contentType().equals(Response.JSON)
                 && response.headers().isEmpty()
@@ -108,9 +114,10 @@ final class ReplyWriter {
         onProgress.run();
         Bytes body = response.body();
         byte[] length = (body.length() + "\r\n\r\n").getBytes(US_ASCII);
+        byte[] head = request.method().equals(HttpMethod.POST) ? PLAIN_HEAD : PLAIN_READ_HEAD;
         ByteBuf whole = context.alloc()
-                .ioBuffer(PLAIN_HEAD.length + length.length + body.length())
-                .writeBytes(PLAIN_HEAD)
+                .ioBuffer(head.length + length.length + body.length())
+                .writeBytes(head)
                 .writeBytes(length)
                 .writeBytes(body.array(), body.offset(), body.length());
         // A closed connection has no encoder, and fails any write.

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record Request(Grant grant, Map<String, String> parameters, HttpHeaders headers, Bytes body, Executor network) {
     private static final Duration MAX_WAIT = Duration.ofSeconds(60);
+    /** The plus sign of an offset arrives as a space when a query is typed by hand. */
+    private static final Pattern LOST_PLUS = Pattern.compile("(?<=:\\d\\d(\\.\\d{1,9})?) (?=\\d)");
 
     public Request withBody(Bytes other) {
         return new Request(grant, parameters, headers, other, network);
@@ -66,8 +69,10 @@ public record Request(Grant grant, Map<String, String> parameters, HttpHeaders h
     }
 
     public Instant time(String name) {
-        // The plus sign of an offset arrives as a space when a query is typed by hand.
-        return parse(name, text -> Rfc3339.parse(text.replaceFirst("(?<=:\\d\\d(\\.\\d{1,9})?) (?=\\d)", "+")));
+        return parse(
+                name,
+                text -> Rfc3339.parse(
+                        text.contains(" ") ? LOST_PLUS.matcher(text).replaceFirst("+") : text));
     }
 
     /** The {@code wait} parameter. A longer one than a minute is cut to that, and the client asks again. */
@@ -78,6 +83,11 @@ public record Request(Grant grant, Map<String, String> parameters, HttpHeaders h
 
     /** One of the cluster's window sizes, in seconds. */
     public long windowSizeS(String name, Settings settings) {
+        for (long sizeS : settings.windowsS()) {
+            if (Durations.format(sizeS).equals(optional(name))) {
+                return sizeS; // The usual spelling needs no parsing.
+            }
+        }
         long sizeS = parse(name, Durations::parseSeconds);
         if (!settings.windowsS().contains(sizeS)) {
             List<String> sizes =

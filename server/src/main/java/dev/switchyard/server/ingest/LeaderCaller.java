@@ -21,24 +21,40 @@ import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Calls a group's leader, and moves a call that is still unanswered as soon as the group has another. */
 public final class LeaderCaller implements GroupCaller, AutoCloseable {
     private static final long RETRY_MS = 50;
 
     private final Rpc rpc;
+    private final String ownAddress;
     private final LeaderDirectory directory;
     private final Set<Call> calls = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService loop = Loops.start("leader-caller");
+    private volatile @Nullable OwnReplicas own;
 
     public LeaderCaller(Rpc rpc, NodeConfig config) {
         this.rpc = rpc;
+        ownAddress = config.self().peerAddress();
         Stream<String> founders = config.charter().founders().stream().map(Member::peerAddress);
-        Stream<String> others =
-                Stream.concat(config.seeds().stream(), Stream.of(config.self().peerAddress()));
+        Stream<String> others = Stream.concat(config.seeds().stream(), Stream.of(ownAddress));
         directory = new LeaderDirectory(
                 rpc, Stream.concat(founders, others).distinct().toList());
         directory.onChange(() -> calls.forEach(Call::send));
+        // A timer wakes the thread only if it is the next one due. With this one ahead, that of a call is not.
+        var unused = loop.scheduleWithFixedDelay(() -> {}, 1, 1, TimeUnit.SECONDS);
+    }
+
+    @Override
+    public void use(OwnReplicas replicas) {
+        own = replicas;
+    }
+
+    @Override
+    public Bytes voucher(GroupId group) {
+        OwnReplicas replicas = own;
+        return replicas == null ? Bytes.EMPTY : replicas.voucher(group);
     }
 
     /**
@@ -95,7 +111,7 @@ public final class LeaderCaller implements GroupCaller, AutoCloseable {
             String leader = directory.leader(group);
             long leftMs = deadlineMs - Loops.nowMs();
             if (leader != null && leftMs > 0 && asked.add(leader) && begin()) {
-                rpc.call(leader, method, Duration.ofMillis(leftMs), body).whenComplete((reply, failure) -> {
+                attempt(leader, Duration.ofMillis(leftMs)).whenComplete((reply, failure) -> {
                     if (failure == null) {
                         result.complete(reply);
                     } else {
@@ -103,6 +119,16 @@ public final class LeaderCaller implements GroupCaller, AutoCloseable {
                     }
                 });
             }
+        }
+
+        private CompletableFuture<Bytes> attempt(String leader, Duration timeout) {
+            OwnReplicas replicas = own;
+            if (replicas != null && leader.equals(ownAddress) && body.length == 1 && replicas.leads(group)) {
+                return replicas.call(method, body[0]);
+            }
+            return group.equals(GroupId.LEDGER)
+                    ? rpc.callOnThisLoop(leader, method, timeout, body)
+                    : rpc.call(leader, method, timeout, body);
         }
 
         /** Counts the attempt before it looks for expiry, so that none leaves after "no effect" was reported. */

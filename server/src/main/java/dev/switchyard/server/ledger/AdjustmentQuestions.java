@@ -6,6 +6,8 @@ import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.ledger.Offer;
+import dev.switchyard.core.ledger.Quick;
+import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.revision.Revise;
 import dev.switchyard.protocol.Bytes;
@@ -13,6 +15,7 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.server.runtime.Readers;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
@@ -38,6 +41,8 @@ final class AdjustmentQuestions {
                 in -> tickAfter(in.getVarint(), in.getVarint()),
                 LedgerWire.INVOICE_STANDING,
                 in -> standing(in.getJson(InvoiceStanding.Query.class)),
+                LedgerWire.TENANT_STANDING,
+                in -> standing(LedgerWire.TenantQuery.read(in)),
                 LedgerWire.ADJUSTMENT_FRAMES,
                 in -> frames(in.getVarint(), in.getVarint()));
     }
@@ -50,6 +55,41 @@ final class AdjustmentQuestions {
 
     private static Question standing(InvoiceStanding.Query query) {
         return Question.of(reads -> Json.encode(reads.invoiceStanding(query))).after(null);
+    }
+
+    private static Question standing(LedgerWire.TenantQuery query) {
+        return Question.inTwoParts(
+                        reads -> {
+                            InvoiceStanding standing =
+                                    reads.invoiceStanding(new InvoiceStanding.Query(query.tenant(), query.runs()));
+                            AdjustmentView view = reads.adjustments();
+                            return Quick.onlyIf(view.newest() == 0, () -> encode(standing, isAdjusted(query, view)));
+                        },
+                        Readers::prompt)
+                .after(null);
+    }
+
+    /** Nearly always there is no more to say than whether the windows are sealed, and that takes one byte. */
+    private static Bytes encode(InvoiceStanding standing, boolean adjusted) {
+        return adjusted || !standing.equals(flawless(standing.position(), standing.sealed()))
+                ? Json.encode(standing)
+                : new Encoder(1).putBoolean(standing.sealed()).bytes();
+    }
+
+    static InvoiceStanding decodeStanding(Bytes reply) {
+        return reply.length() == 1
+                ? flawless(0, new Decoder(reply).getBoolean())
+                : Json.decode(reply, InvoiceStanding.class);
+    }
+
+    private static InvoiceStanding flawless(long position, boolean sealed) {
+        return new InvoiceStanding(position, sealed, null, List.of());
+    }
+
+    private static boolean isAdjusted(LedgerWire.TenantQuery query, AdjustmentView view) {
+        return query.adjusted().stream()
+                .map(run -> AdjustmentSpan.of(run, Selection.of(query.tenant()), view.newest()))
+                .anyMatch(span -> !span.firstPage(view).blocks().isEmpty());
     }
 
     private static Question tickAfter(long timeS, long waitMs) {

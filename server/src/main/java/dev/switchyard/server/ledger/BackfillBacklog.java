@@ -9,6 +9,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.transport.GroupCaller;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 
 /** Asks logs' leaders whether every event that was answered {@code adjusted} is in the adjustments, as an invoice needs. */
@@ -22,11 +23,13 @@ public final class BackfillBacklog {
     private final GroupCaller caller;
     private final RemoteAdjustments adjustments;
     private final Settings settings;
+    private final AtomicInteger knownLogs;
 
     BackfillBacklog(GroupCaller caller, RemoteAdjustments adjustments, Settings settings) {
         this.caller = caller;
         this.adjustments = adjustments;
         this.settings = settings;
+        knownLogs = new AtomicInteger(settings.logs());
     }
 
     public CompletableFuture<Integer> logsBehind() {
@@ -36,17 +39,24 @@ public final class BackfillBacklog {
                         IntStream.range(0, cut.cursors().size()), cut.cursors().size(), Bytes.EMPTY));
     }
 
-    /** Of those that can hold the tenant's events. */
+    /** Of those that can hold the tenant's events. A log that has split since they were counted says that it is behind. */
     public CompletableFuture<Integer> logsBehind(String tenant) {
-        return adjustments
-                .cut()
-                .thenCompose(cut -> behind(
-                        logsOf(
-                                Partitioner.bucket(tenant),
-                                settings.partitioner(),
-                                cut.cursors().size()),
-                        cut.cursors().size(),
-                        new Encoder().putVarint(Partitioner.bucket(tenant)).bytes()));
+        int bucket = Partitioner.bucket(tenant);
+        int guess = knownLogs.get();
+        return behind(bucket, guess)
+                .thenCompose(behind -> behind == 0
+                        ? CompletableFuture.completedFuture(0)
+                        : adjustments.cut().thenCompose(cut -> {
+                            int logs = knownLogs.accumulateAndGet(cut.cursors().size(), Math::max);
+                            return logs == guess ? CompletableFuture.completedFuture(behind) : behind(bucket, logs);
+                        }));
+    }
+
+    private CompletableFuture<Integer> behind(int bucket, int logs) {
+        return behind(
+                logsOf(bucket, settings.partitioner(), logs),
+                logs,
+                new Encoder().putVarint(bucket).bytes());
     }
 
     /** A backfill stays in the log that took it, so the logs from before each split count too. */

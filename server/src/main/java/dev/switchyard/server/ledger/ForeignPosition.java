@@ -21,7 +21,8 @@ final class ForeignPosition {
                 page.settled(),
                 foreign.or(page.ready()),
                 page.waitMs(),
-                page.finisher());
+                page.finisher(),
+                page.voucher());
     }
 
     static Bytes checked(Bytes reply, long position) {

@@ -27,7 +27,7 @@ record LedgerCalls(GroupCaller caller, Executor decoders) {
     /** The leader may take {@code waitMs} longer. */
     <T> CompletableFuture<T> call(
             GroupId group, int method, Consumer<Encoder> body, long waitMs, Function<Bytes, T> decode) {
-        Encoder request = LedgerWire.request(group);
+        Encoder request = LedgerWire.request(group).putBytes(caller.voucher(group));
         body.accept(request);
         return caller.call(group, method, PATIENCE.plusMillis(waitMs), request.bytes())
                 .thenCompose(reply -> reply.length() < SMALL_REPLY_BYTES

@@ -9,6 +9,7 @@ import dev.switchyard.core.ledger.reply.WindowView;
 import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -19,13 +20,17 @@ public interface LedgerClient {
     /** Waits up to {@code wait} for a pending window to turn final. It holds the rows in memory, and fails with {@link RowSink.TooLarge} if they are too many for that. */
     CompletableFuture<WindowView> window(Window window, Selection rows, Duration wait);
 
+    /** Empty if the rows are too many for one small reply, or lie in a shard. */
+    CompletableFuture<Optional<TenantWindow>> smallWindow(Window window, String tenant);
+
     /** Any number of rows, of consecutive windows. If there are several, their headers may lack the ticks of amendments. */
     CompletableFuture<List<WindowRead>> read(Window first, int count, Selection rows, RowSink sink);
 
     /** The span's first page. */
     CompletableFuture<AdjustmentSpan.Page> adjustmentsOf(AdjustmentSpan span);
 
-    CompletableFuture<InvoiceStanding> invoiceStanding(InvoiceStanding.Query query);
+    /** Its position may be 0 if the tenant has no adjustment in the {@code adjusted} windows, which saves asking for them. */
+    CompletableFuture<InvoiceStanding> invoiceStanding(String tenant, List<WindowRun> runs, List<WindowRun> adjusted);
 
     /** With this cluster's corrections. It fails while a restore is awaited. */
     CompletableFuture<History> history();

@@ -4,6 +4,7 @@ import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.ledger.LedgerLeader;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
+import dev.switchyard.core.ledger.Quick;
 import dev.switchyard.core.ledger.ReadBarrier;
 import dev.switchyard.core.ledger.ShardReport;
 import dev.switchyard.core.ledger.ShardReportReply;
@@ -31,6 +32,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -267,12 +269,21 @@ final class LedgerMachine implements Salvageable {
         }
     }
 
+    boolean leads() {
+        return leader != null;
+    }
+
+    Bytes vouch() {
+        return replica.vouch();
+    }
+
     CompletableFuture<Bytes> ask(Question question) {
         if (leader == null) {
             throw notLeader();
         }
         CompletableFuture<Bytes> reply = new CompletableFuture<>();
-        loop.execute(() -> ask(question, reply));
+        Executor turn = question.offer() == null ? loop::executeHereIfIdle : loop;
+        turn.execute(() -> ask(question, reply));
         return reply;
     }
 
@@ -304,7 +315,9 @@ final class LedgerMachine implements Salvageable {
                 reply.completeExceptionally(notLeader());
             }
         };
-        if (question.offer() == null) {
+        if (question.offer() == null && replica.isConfirmedBy(question.voucher())) {
+            outcome.confirmed(state().reads());
+        } else if (question.offer() == null) {
             barrier.read(outcome);
         } else {
             current.offer(question.offer(), nowMs, outcome);
@@ -321,7 +334,7 @@ final class LedgerMachine implements Salvageable {
                                         ? confirmed
                                         : inDoubt)
                                 .run(),
-                        loop);
+                        loop::executeHereIfIdle);
     }
 
     private boolean answer(Parked waiting, LedgerReads reads) {
@@ -336,7 +349,7 @@ final class LedgerMachine implements Salvageable {
     private void finish(Question question, LedgerReads reads, CompletableFuture<Bytes> reply) {
         attempt(reply, () -> {
             Supplier<Bytes> rest = question.answer().apply(reads);
-            if (question.finisher() != null) {
+            if (question.finisher() != null && !(rest instanceof Quick)) {
                 reply.completeAsync(
                         () -> finishOffThread(rest), question.finisher().apply(node.readers));
             } else {

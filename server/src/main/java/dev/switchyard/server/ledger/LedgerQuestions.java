@@ -3,6 +3,7 @@ package dev.switchyard.server.ledger;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.Offer;
+import dev.switchyard.core.ledger.Quick;
 import dev.switchyard.core.ledger.ShardReport;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowScan;
@@ -34,6 +35,8 @@ public final class LedgerQuestions {
         CompletableFuture<Bytes> ask(GroupId group, Question question);
     }
 
+    private static final int MOST_QUICK_WINDOWS = 4;
+
     final PagedReplies pages = new PagedReplies();
     private final Leaders leaders;
 
@@ -46,6 +49,7 @@ public final class LedgerQuestions {
         AdjustmentQuestions.byMethod().forEach((method, parse) -> serve(peerPort, method, parse));
         serve(peerPort, LedgerWire.REPORT, in -> report(in.getJson(ShardReport.class)));
         serve(peerPort, LedgerWire.WINDOWS, in -> windows(WindowsQuery.read(in)));
+        serve(peerPort, LedgerWire.TENANT_WINDOW, TenantWindow::question);
         serve(peerPort, LedgerWire.SHARD_ROWS, in -> shardRows(in.getJson(RowsQuery.class)));
         serve(peerPort, LedgerWire.NEXT_PAGE, in -> nextPage(in.getFixed()));
         serve(peerPort, LedgerWire.CHANGES, in -> changes(in.getJson(ChangesQuery.class)));
@@ -70,7 +74,9 @@ public final class LedgerQuestions {
     private void serve(RpcRegistry port, int method, Function<Decoder, Question> parse) {
         port.register(method, body -> {
             Decoder in = new Decoder(body);
-            return leaders.ask(LedgerWire.addressee(in), parse.apply(in));
+            GroupId group = LedgerWire.addressee(in);
+            Bytes voucher = in.getBytes();
+            return leaders.ask(group, parse.apply(in).vouchedBy(voucher));
         });
     }
 
@@ -82,12 +88,17 @@ public final class LedgerQuestions {
         return Question.inTwoParts(
                         reads -> {
                             List<Supplier<WindowScan>> rows = reads.shardRowsLater(query.windows(), query.rows());
-                            return () -> pages.page(
-                                    WindowItems.of(List.of(), query.summed() ? WindowSums.inLast(rows) : rows),
-                                    query.manyPages());
+                            return firstPage(List.of(), rows, query.summed(), query.manyPages());
                         },
                         threads -> threads.of(query.manyPages()))
                 .settledIf(reads -> true);
+    }
+
+    private Supplier<Bytes> firstPage(
+            List<Optional<Epoch>> owners, List<Supplier<WindowScan>> rows, boolean summed, boolean manyPages) {
+        return Quick.onlyIf(
+                rows.size() <= MOST_QUICK_WINDOWS && rows.stream().allMatch(Quick.class::isInstance),
+                () -> pages.page(WindowItems.of(owners, summed ? WindowSums.inLast(rows) : rows), manyPages));
     }
 
     private Question nextPage(long ticket) {
@@ -121,9 +132,7 @@ public final class LedgerQuestions {
                             List<Supplier<WindowScan>> rows = windows.stream()
                                     .map(window -> reads.windowLater(window, wanted, query.count() == 1))
                                     .toList();
-                            return () -> pages.page(
-                                    WindowItems.of(owners, query.summed() ? WindowSums.inLast(rows) : rows),
-                                    query.manyPages());
+                            return firstPage(owners, rows, query.summed(), query.manyPages());
                         },
                         wanted.equals(Selection.NONE) ? null : threads -> threads.of(query.manyPages()))
                 .after(null)

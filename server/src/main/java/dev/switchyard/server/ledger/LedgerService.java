@@ -7,14 +7,16 @@ import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.runtime.Readers;
-import dev.switchyard.transport.RpcRegistry;
+import dev.switchyard.transport.GroupCaller;
+import dev.switchyard.transport.RpcServer;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Serves the ledger's methods from this node's replicas of its groups, while they lead. */
-public final class LedgerService {
+public final class LedgerService implements GroupCaller.OwnReplicas {
+    private final RpcServer peerPort;
     private final LedgerMemory memory;
     private final Path data;
     private final Charter charter;
@@ -25,13 +27,15 @@ public final class LedgerService {
 
     /** The readers finish the answers that would hold up a group's thread. */
     public LedgerService(
-            Path data, Charter charter, Readers readers, RemoteLedger root, LedgerMemory memory, RpcRegistry peerPort) {
+            Path data, Charter charter, Readers readers, RemoteLedger root, LedgerMemory memory, RpcServer peerPort) {
+        this.peerPort = peerPort;
         this.memory = memory;
         this.data = data;
         this.charter = charter;
         this.readers = readers;
         this.root = root;
         questions.serve(peerPort);
+        root.use(this);
     }
 
     public ReplicatedMachine machine(GroupId group, Replica replica, ClusterLink link) {
@@ -45,6 +49,23 @@ public final class LedgerService {
 
     public void timelineChanged() {
         machines.values().forEach(LedgerMachine::wake);
+    }
+
+    @Override
+    public Bytes voucher(GroupId group) {
+        LedgerMachine machine = machines.get(group);
+        return machine == null ? Bytes.EMPTY : machine.vouch();
+    }
+
+    @Override
+    public boolean leads(GroupId group) {
+        LedgerMachine machine = machines.get(group);
+        return machine != null && machine.leads();
+    }
+
+    @Override
+    public CompletableFuture<Bytes> call(int method, Bytes body) {
+        return peerPort.callHere(method, body);
     }
 
     private CompletableFuture<Bytes> ask(GroupId group, Question question) {

@@ -7,6 +7,7 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.util.List;
 
 /** The ledger's methods between nodes. Every request starts with the format. */
@@ -20,6 +21,7 @@ final class LedgerWire {
     static final int COMMIT = 40;
 
     static final int WINDOWS = 41;
+    static final int TENANT_WINDOW = 170;
     static final int OWNERS = 42;
     static final int CHANGES = 43;
     static final int TRAFFIC = 44;
@@ -47,6 +49,7 @@ final class LedgerWire {
     static final int ADJUSTMENT_CUT = 83;
     static final int ADJUSTMENT_FRAMES = 84;
     static final int INVOICE_STANDING = 90;
+    static final int TENANT_STANDING = 171;
     static final int TICK_AFTER = 95;
 
     record WindowsQuery(Window first, int count, Selection rows, long waitMs, boolean manyPages, boolean summed) {
@@ -64,6 +67,26 @@ final class LedgerWire {
                     in.getVarint(),
                     in.getBoolean(),
                     in.getBoolean());
+        }
+    }
+
+    /** @param adjusted the windows whose adjustments the reader wants */
+    record TenantQuery(String tenant, List<WindowRun> runs, List<WindowRun> adjusted) {
+        void write(Encoder out) {
+            out.putString(tenant);
+            for (List<WindowRun> list : List.of(runs, adjusted)) {
+                out.putList(
+                        list,
+                        run -> out.putVarint(run.sizeS()).putSigned(run.fromS()).putSigned(run.toS()));
+            }
+        }
+
+        static TenantQuery read(Decoder in) {
+            return new TenantQuery(in.getString(), in.getList(TenantQuery::run), in.getList(TenantQuery::run));
+        }
+
+        private static WindowRun run(Decoder in) {
+            return new WindowRun(in.getVarint(), in.getSigned(), in.getSigned());
         }
     }
 

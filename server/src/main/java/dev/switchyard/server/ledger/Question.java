@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param settled whether the answer can never change again, so that it needs no barrier
  * @param ready whether the answer is the one that the caller would wait for
  * @param finisher chooses where the answer's second part runs; null if that is too quick to be worth a thread
+ * @param voucher from the caller's own replica, if it has one; it may save the barrier
  */
 public record Question(
         Function<LedgerReads, Supplier<Bytes>> answer,
@@ -25,7 +26,8 @@ public record Question(
         Predicate<LedgerReads> settled,
         Predicate<LedgerReads> ready,
         long waitMs,
-        @Nullable Function<Readers, Executor> finisher) {
+        @Nullable Function<Readers, Executor> finisher,
+        Bytes voucher) {
 
     static Question of(Function<LedgerReads, Bytes> answer) {
         return inTwoParts(
@@ -38,18 +40,22 @@ public record Question(
 
     static Question inTwoParts(
             Function<LedgerReads, Supplier<Bytes>> answer, @Nullable Function<Readers, Executor> finisher) {
-        return new Question(answer, Offer.NOTHING, reads -> false, reads -> true, 0, finisher);
+        return new Question(answer, Offer.NOTHING, reads -> false, reads -> true, 0, finisher, Bytes.EMPTY);
     }
 
     Question after(@Nullable Offer offered) {
-        return new Question(answer, offered, settled, ready, waitMs, finisher);
+        return new Question(answer, offered, settled, ready, waitMs, finisher, voucher);
+    }
+
+    Question vouchedBy(Bytes callers) {
+        return new Question(answer, offer, settled, ready, waitMs, finisher, callers);
     }
 
     Question settledIf(Predicate<LedgerReads> test) {
-        return new Question(answer, offer, test, ready, waitMs, finisher);
+        return new Question(answer, offer, test, ready, waitMs, finisher, voucher);
     }
 
     Question waitingFor(Predicate<LedgerReads> test, long upToMs) {
-        return new Question(answer, offer, settled, test, upToMs, finisher);
+        return new Question(answer, offer, settled, test, upToMs, finisher, voucher);
     }
 }

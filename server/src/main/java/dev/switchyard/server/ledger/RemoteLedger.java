@@ -19,6 +19,7 @@ import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.ledger.LedgerWire.ChangesQuery;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.Readers;
@@ -44,12 +45,14 @@ public final class RemoteLedger implements LedgerClient {
     private final Settings settings;
     private final Readers readers;
     private final LedgerCalls calls;
+    private final BackfillBacklog backlog;
 
     /** Large replies are decoded and sorted by the readers, as they would stall a network thread. */
     public RemoteLedger(Settings settings, GroupCaller caller, Readers readers) {
         this.settings = settings;
         this.readers = readers;
         calls = new LedgerCalls(caller, readers.prompt());
+        backlog = new BackfillBacklog(caller, adjustments(), settings);
     }
 
     @Override
@@ -58,6 +61,17 @@ public final class RemoteLedger implements LedgerClient {
                 Loop.nowMs() + wait.toMillis(),
                 waitMs -> held(window, rows, waitMs),
                 view -> view.header() != null || view.expired());
+    }
+
+    @Override
+    public CompletableFuture<Optional<TenantWindow>> smallWindow(Window window, String tenant) {
+        return settings.ledgerShards() > 1
+                ? CompletableFuture.completedFuture(Optional.empty())
+                : calls.call(
+                        GroupId.LEDGER,
+                        LedgerWire.TENANT_WINDOW,
+                        out -> TenantWindow.writeQuery(window, tenant, out),
+                        TenantWindow::decode);
     }
 
     private CompletableFuture<WindowView> held(Window window, Selection rows, long waitMs) {
@@ -126,6 +140,13 @@ public final class RemoteLedger implements LedgerClient {
     }
 
     @Override
+    public CompletableFuture<InvoiceStanding> invoiceStanding(
+            String tenant, List<WindowRun> runs, List<WindowRun> adjusted) {
+        LedgerWire.TenantQuery query = new LedgerWire.TenantQuery(tenant, runs, adjusted);
+        return calls.call(
+                GroupId.LEDGER, LedgerWire.TENANT_STANDING, query::write, AdjustmentQuestions::decodeStanding);
+    }
+
     public CompletableFuture<InvoiceStanding> invoiceStanding(InvoiceStanding.Query query) {
         return adjustments().standing(query);
     }
@@ -149,7 +170,7 @@ public final class RemoteLedger implements LedgerClient {
     }
 
     public BackfillBacklog backlog() {
-        return new BackfillBacklog(calls.caller(), adjustments(), settings);
+        return backlog;
     }
 
     /** The latest time of any event that a restore has brought. Empty while that is awaited. */
@@ -159,6 +180,10 @@ public final class RemoteLedger implements LedgerClient {
 
     RemoteBackups backups() {
         return new RemoteBackups(new LedgerCalls(calls.caller(), readers.bulk()), settings);
+    }
+
+    void use(GroupCaller.OwnReplicas replicas) {
+        calls.caller().use(replicas);
     }
 
     GroupId groupOf(int partition) {

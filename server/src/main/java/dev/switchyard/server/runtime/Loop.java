@@ -68,15 +68,28 @@ public final class Loop implements Executor, AutoCloseable {
 
     /** As {@link #await}, but if the loop is idle the caller takes its turn, which saves waking two threads. */
     public void awaitOnEitherThread(Runnable task) {
-        if (queued.get() == 0 && turn.tryLock()) {
-            try {
-                guarded(task).run();
-            } finally {
-                turn.unlock();
-            }
-        } else {
+        if (!runIfIdle(task)) {
             await(task::run);
         }
+    }
+
+    /** As {@link #execute}, for a short task, but if the loop is idle the caller takes its turn. It never waits. */
+    public void executeHereIfIdle(Runnable task) {
+        if (turn.isHeldByCurrentThread() || !runIfIdle(task)) {
+            execute(task);
+        }
+    }
+
+    private boolean runIfIdle(Runnable task) {
+        if (queued.get() > 0 || !turn.tryLock()) {
+            return false;
+        }
+        try {
+            guarded(task).run();
+        } finally {
+            turn.unlock();
+        }
+        return true;
     }
 
     /** Work that may use the disk. */

@@ -24,6 +24,7 @@ import dev.switchyard.server.http.SenderLoops;
 import dev.switchyard.server.ingest.Gateway;
 import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.server.ledger.RowSink;
+import dev.switchyard.server.ledger.TenantWindow;
 import dev.switchyard.server.ledger.WindowRead;
 import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.server.overload.Pressure;
@@ -36,6 +37,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -67,6 +69,7 @@ final class FakeNode implements AutoCloseable {
                         : null);
         answer("adjustmentsOf", new AdjustmentSpan.Page(List.of(), 0, false));
         answer("invoiceStanding", new InvoiceStanding(Long.MAX_VALUE, true, null, List.of()));
+        answer("smallWindow", Optional.empty());
         answer("hasBackfillsOf", true);
         judgeAs(false, Verdict.ACCEPTED);
         HttpApi.Services services = new HttpApi.Services(
@@ -107,9 +110,23 @@ final class FakeNode implements AutoCloseable {
                 call -> CompletableFuture.completedFuture(
                         windows.apply((Selection) call[1]).get(0)));
         answers.put(
+                "smallWindow",
+                call -> CompletableFuture.completedFuture(
+                        ifSmall(windows.apply(Selection.of((String) call[1])).get(0))));
+        answers.put(
                 "read",
                 call -> CompletableFuture.supplyAsync(
                         () -> pour(windows.apply((Selection) call[2]), (RowSink) call[3])));
+    }
+
+    private static Optional<TenantWindow> ifSmall(WindowView view) {
+        return Optional.of(new TenantWindow(
+                        headOf(view), "v1", view.totals().rows().block()))
+                .filter(small -> small.rows().length() <= TenantWindow.MOST_BYTES);
+    }
+
+    private static WindowRows headOf(WindowView view) {
+        return new WindowRows(view.window(), view.header(), view.expired(), view.origin(), List.of());
     }
 
     private static List<WindowRead> pour(List<WindowView> views, RowSink sink) {
@@ -120,9 +137,7 @@ final class FakeNode implements AutoCloseable {
                 throw new RowSink.TooLarge();
             }
             sink.add(reads.size(), block);
-            reads.add(new WindowRead(
-                    new WindowRows(view.window(), view.header(), view.expired(), view.origin(), List.of()),
-                    Epoch.first("v1")));
+            reads.add(new WindowRead(headOf(view), Epoch.first("v1")));
         }
         return reads;
     }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Any number of rows, as runs that it shares with other tables. Nothing is added up until the table is read or has grown
@@ -21,6 +22,7 @@ import java.util.function.ToIntFunction;
  */
 public final class SpillTable {
     private static final int OWN_BYTES = 300;
+    private static final int LEAST_INDEXED_BYTES = 8 * 1024;
 
     final boolean shadow;
     private final RowSpace space;
@@ -29,6 +31,7 @@ public final class SpillTable {
     /** Small blocks. It is only ever appended to, so what {@link #rows} gave out stays as it was. */
     private Encoder loose = new Encoder(0);
 
+    private @Nullable LooseIndex looseIndex;
     private List<RunPart> runs = List.of();
     private long heapRunBytes;
     private long chargedLooseBytes;
@@ -86,6 +89,17 @@ public final class SpillTable {
     /** The rows as they are now, for any thread. It is quick. Read them soon, or {@link #freeze} the table first. */
     public RunSet rows() {
         return new RunSet(runs, List.of(loose.bytes()));
+    }
+
+    /** As {@link #rows}, but whole only in one bucket, and quicker to search. */
+    public RunSet rowsFor(int bucket) {
+        if (loose.size() < LEAST_INDEXED_BYTES) {
+            return rows();
+        }
+        looseIndex = looseIndex != null ? looseIndex : new LooseIndex();
+        Bytes near = looseIndex.rowsNear(bucket, loose.bytes());
+        chargeLoose();
+        return new RunSet(runs, List.of(near));
     }
 
     /** For after the last row. Its files stay until some thread runs the result, which discards it. */
@@ -147,13 +161,15 @@ public final class SpillTable {
     private Bytes takeLoose() {
         Bytes rows = loose.bytes();
         loose = new Encoder(0);
+        looseIndex = null;
         chargeLoose();
         return rows;
     }
 
     private void chargeLoose() {
-        space.charge(loose.array().length - chargedLooseBytes, 0);
-        chargedLooseBytes = loose.array().length;
+        long bytes = loose.array().length + (looseIndex == null ? 0 : looseIndex.memoryBytes());
+        space.charge(bytes - chargedLooseBytes, 0);
+        chargedLooseBytes = bytes;
     }
 
     /** Only names it: its space writes the rows. */

@@ -91,6 +91,25 @@ class SpillTableTest {
     }
 
     @Test
+    void oneTenantsRowsAreWholeAfterEverySmallAdditionOrDrop() {
+        SpillTable table = space.table();
+        for (int step = 1; step <= 60; step++) {
+            table.add(Share.all(rows(step * 20)));
+            if (step == 20) {
+                table.drop(EVEN);
+            }
+            for (String tenant : List.of(HOT, NEIGHBOURS.get(0), "tenant-" + step)) {
+                assertThat(merged(table.rowsFor(Partitioner.bucket(tenant))
+                                .of(tenant)
+                                .toList()))
+                        .isEqualTo(merged(table.rows().of(tenant).toList()));
+            }
+        }
+        table.discard();
+        assertThat(space.memoryBytes()).isZero();
+    }
+
+    @Test
     void aViewNeverChanges() {
         SpillTable table = space.table();
         Bytes first = rows(1_000);

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.rows.RowFolder;
 import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.rows.SortedRows;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -106,6 +107,27 @@ final class JsonParts {
             first.write(json);
         };
         return between(start, more, json::writeEndObject);
+    }
+
+    /** The whole value, with no steps: some fields, and a few rows of one owner, which it sorts. */
+    Bytes smallObject(Fields first, String rowsField, Bytes rows, String owner) {
+        try (JsonGenerator out = json) {
+            out.writeStartObject();
+            first.write(out);
+            out.writeArrayFieldStart(rowsField);
+            RowsJson items = new RowsJson(out, buffer, bucket -> owner);
+            SortedRows order = new SortedRows(List.of(rows));
+            RowReader row = order.reader();
+            for (int i = 0; i < order.size(); i++) {
+                items.add(order.moveTo(i, row));
+            }
+            items.flush();
+            out.writeEndArray();
+            out.writeEndObject();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return buffer.bytes();
     }
 
     Source<Step> array(String field, Source<Step> items) {

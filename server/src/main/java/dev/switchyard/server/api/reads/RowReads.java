@@ -43,6 +43,7 @@ public final class RowReads implements AutoCloseable {
     private static final int FILE_BYTES_PER_BYTE = 128;
 
     private static final int WINDOW_BYTES = 400;
+    private static final int TINY_READ_BYTES = 24 * 1024;
 
     /** What to read, and how to spell it. */
     public interface Query {
@@ -132,6 +133,10 @@ public final class RowReads implements AutoCloseable {
         return room;
     }
 
+    <T> CompletableFuture<T> inSmallTurn(Request request, Supplier<CompletableFuture<T>> read) {
+        return small.run(request.grant().name(), read);
+    }
+
     /** For a query that keeps no state. */
     public CompletableFuture<Response> answer(Request request, Query query) {
         return answer(request, () -> query);
@@ -144,7 +149,7 @@ public final class RowReads implements AutoCloseable {
         if (query.rows().tenant() == null || query.isLarge()) {
             return inLargeTurn(reader, query);
         }
-        return small.run(reader, () -> read(reader, query, RowSink.PAGE_BYTES, renderers.prompt()))
+        return inSmallTurn(request, () -> read(reader, query, RowSink.PAGE_BYTES, renderers.prompt()))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof RowSink.TooLarge
                         ? inLargeTurn(reader, queries.get())
                         : CompletableFuture.failedFuture(failure));
@@ -157,15 +162,22 @@ public final class RowReads implements AutoCloseable {
     private CompletableFuture<Response> read(String reader, Query query, long limitBytes, Executor threads) {
         RowSorter sorter = new RowSorter(files, limitBytes > RowSink.PAGE_BYTES);
         return gather(query, sorter, limitBytes)
-                .thenComposeAsync(
-                        windows -> query.sortRest(sorter, threads)
-                                .thenCompose(done -> reply(reader, query, windows, sorter, threads)),
-                        threads)
+                .thenCompose(windows -> CompletableFuture.completedFuture(sorter)
+                        .thenComposeAsync(
+                                filled -> query.sortRest(filled, threads)
+                                        .thenCompose(done -> reply(reader, query, windows, filled, threads)),
+                                isTiny(windows, sorter, limitBytes) ? Runnable::run : threads))
                 .whenComplete((response, failure) -> {
                     if (response == null || response.rest() == null) {
                         sorter.close();
                     }
                 });
+    }
+
+    /** Whether spelling the reply takes less time than waking a thread for it would. */
+    private static boolean isTiny(List<WindowRead> windows, RowSorter sorter, long limitBytes) {
+        return limitBytes <= RowSink.PAGE_BYTES
+                && (long) WINDOW_BYTES * windows.size() + sorter.memoryBytes() <= TINY_READ_BYTES;
     }
 
     private CompletableFuture<List<WindowRead>> gather(Query query, RowSorter sorter, long limitBytes) {

@@ -64,7 +64,9 @@ final class SpanAdjustments {
             long throughPosition,
             Supplier<Problem> tooManyReplaced) {
         SpanAdjustments found = new SpanAdjustments(ledger, tiling, rows, throughPosition, tooManyReplaced);
-        return found.fetch(found::note, Runnable::run).thenApply(done -> found);
+        return throughPosition == 0
+                ? CompletableFuture.completedFuture(found)
+                : found.fetch(found::note, Runnable::run).thenApply(done -> found);
     }
 
     private void note(AdjustmentBlock block) {

@@ -1,7 +1,6 @@
 package dev.switchyard.server.api.reads;
 
 import dev.switchyard.core.ledger.reply.Selection;
-import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.CalendarPeriod;
 import dev.switchyard.protocol.Durations;
@@ -133,7 +132,7 @@ public final class UsageRoute {
         String tenant = Objects.requireNonNull(request.visibleTenant());
         Function<Boolean, CompletableFuture<Response>> read =
                 awaits -> (awaits ? awaitBackfills(tenant) : CompletableFuture.completedFuture(true))
-                        .thenCompose(recorded -> ledger.invoiceStanding(new InvoiceStanding.Query(tenant, runs)))
+                        .thenCompose(recorded -> ledger.invoiceStanding(tenant, runs, tiling.adjusted()))
                         .thenCompose(standing -> adjustments(tenant, tiling, standing.position())
                                 .thenCompose(found -> reads.answer(
                                         request,

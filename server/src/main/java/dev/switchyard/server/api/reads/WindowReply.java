@@ -7,6 +7,8 @@ import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.http.Response;
+import dev.switchyard.server.ledger.TenantWindow;
 import dev.switchyard.server.ledger.WindowRead;
 import java.io.IOException;
 import java.time.Instant;
@@ -26,15 +28,24 @@ final class WindowReply {
             return json.objectWith(
                     out -> writeStatus(out, read.rows().window().startS(), UsageTotals.PENDING), Source.empty());
         }
-        boolean incomplete =
-                read.rows().origin() == Origin.INCOMPLETE || read.rows().mayLackAdditions();
         return json.objectWith(
-                out -> writeHeader(out, header, incomplete, traced),
+                out -> writeHeader(out, header, read.rows(), traced),
                 json.array(
                         "totals",
                         json.rows(
                                 rows,
                                 bucket -> Objects.requireNonNull(read.owners()).owner(bucket))));
+    }
+
+    /** The same as {@link #steps} write, at once. */
+    static Response of(TenantWindow small, boolean incompleteWanted) {
+        WindowHeader header = headerOf(small.head(), incompleteWanted);
+        if (header == null) {
+            return WindowQuery.PENDING;
+        }
+        JsonParts.Fields fields = out -> writeHeader(out, header, small.head(), true);
+        return Response.of(
+                200, Response.JSON, new JsonParts().smallObject(fields, "totals", small.rows(), small.owner()));
     }
 
     private static void writeStatus(JsonGenerator out, long startS, String status) throws IOException {
@@ -43,8 +54,9 @@ final class WindowReply {
     }
 
     /** @param traced whether to list the amendments and builds, of which a month of windows would be mostly made */
-    private static void writeHeader(JsonGenerator out, WindowHeader header, boolean incomplete, boolean traced)
+    private static void writeHeader(JsonGenerator out, WindowHeader header, WindowRows head, boolean traced)
             throws IOException {
+        boolean incomplete = head.origin() == Origin.INCOMPLETE || head.mayLackAdditions();
         writeStatus(out, header.window().startS(), incomplete ? "incomplete" : "final");
         out.writeNumberField("version", header.version());
         out.writeBooleanField("sealed", header.sealed() && !incomplete);

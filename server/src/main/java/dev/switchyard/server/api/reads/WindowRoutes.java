@@ -57,12 +57,23 @@ public final class WindowRoutes {
         WindowQuery query = new WindowQuery(window, rows, request.flag("incomplete"));
         Duration wait = request.waitTime();
         if (rows.tenant() != null && wait.isZero()) {
-            return reads.answer(request, query);
+            return answer(request, query);
         }
         // Waiting takes no turn, or a few long polls would hold up every other reader.
         return ledger.window(window, Selection.NONE, wait)
                 .thenCompose(view -> view.header() == null && !view.expired() && view.origin() != Origin.INCOMPLETE
                         ? CompletableFuture.completedFuture(WindowQuery.PENDING)
+                        : answer(request, query));
+    }
+
+    private CompletableFuture<Response> answer(Request request, WindowQuery query) {
+        String tenant = query.rows().tenant();
+        if (tenant == null || query.rows().buckets() != null) {
+            return reads.answer(request, query);
+        }
+        return reads.inSmallTurn(request, () -> ledger.smallWindow(query.first(), tenant))
+                .thenCompose(small -> small.isPresent()
+                        ? CompletableFuture.completedFuture(WindowReply.of(small.get(), query.incompleteWanted()))
                         : reads.answer(request, query));
     }
 
