@@ -97,7 +97,7 @@ public final class LedgerQuestions {
     private Supplier<Bytes> firstPage(
             List<Optional<Epoch>> owners, List<Supplier<WindowScan>> rows, boolean summed, boolean manyPages) {
         return Quick.onlyIf(
-                rows.size() <= MOST_QUICK_WINDOWS && rows.stream().allMatch(Quick.class::isInstance),
+                rows.size() <= MOST_QUICK_WINDOWS && rows.stream().allMatch(each -> each instanceof Quick),
                 () -> pages.page(WindowItems.of(owners, summed ? WindowSums.inLast(rows) : rows), manyPages));
     }
 
