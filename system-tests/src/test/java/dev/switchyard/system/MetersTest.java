@@ -83,6 +83,10 @@ class MetersTest {
         try (TestCluster restored =
                 TestCluster.awaitingRestore(TestCluster.SMALL).start()) {
             restored.done("restore", folder.resolve("backup"));
+            assertThat(restored.run("export", "--from", start, "--to", start.plusSeconds(10))
+                            .exits(0)
+                            .stderr())
+                    .contains("lack any backfill or restatement");
             assertThat(shown(restored.api().usage("acme", 2, start, start.plusSeconds(10))))
                     .isEqualTo(right);
         }

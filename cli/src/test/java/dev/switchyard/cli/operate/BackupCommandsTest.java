@@ -38,6 +38,7 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -106,16 +107,20 @@ class BackupCommandsTest {
 
     @Test
     @Tag("long")
-    void aBackupIsRefusedWhileALogStaysSilent() {
+    void aBackupIsRefusedWhileALogStaysSilentAndNeverSpoilsAGoodFile() {
         Start heard = start(nowS - 3600, nowS);
         Start silent = new Start(
                 "cluster", SETTINGS, heard.retention(), heard.history(), 0, 1, Unfinished.NONE, List.of(), 1, false);
+        assertThat(run("backup", dir.resolve("good"))).as(said::toString).isZero();
         node.removeContext("/v1/backup");
         node.createContext("/v1/backup", call -> reply(call, 200, silent));
+        CompletableFuture<Integer> overGood =
+                CompletableFuture.supplyAsync(() -> run("backup", dir.resolve("good"), "--allow-incomplete"));
 
         assertThat(run("backup", dir.resolve("spoiled"))).isEqualTo(1);
         assertThat(said.toString()).contains("1 log did not answer", "--allow-incomplete");
         assertThat(dir.resolve("spoiled")).doesNotExist();
+        assertThat(overGood.join()).isEqualTo(1);
     }
 
     @Test

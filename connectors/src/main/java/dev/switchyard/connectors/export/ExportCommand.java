@@ -151,6 +151,9 @@ public final class ExportCommand implements Subcommand {
                     + ". Add --allow-incomplete to take what there is");
         }
         standing.flaws().forEach(flaw -> out.note("WARNING: " + flaw + "."));
+        if (standing.lacksCorrectionsAfter() != null) {
+            out.note("WARNING: " + InvoiceStanding.describeLoss(standing.lacksCorrectionsAfter()) + ".");
+        }
         long unsettled =
                 incomplete.values().stream().filter(settled -> !settled).count();
         Export export = span == null

@@ -1,6 +1,8 @@
 package dev.switchyard.connectors.postgres;
 
+import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -69,6 +71,11 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
         schema.requireOwned();
         sql.update("DELETE FROM missed WHERE reason IN ('incomplete', 'unsealed', 'superseded')");
         sql.update(MISS_SUPERSEDED);
+        Instant backedUp = Era.firstLossAfter(
+                Long.MIN_VALUE, history.eras(), history.newest().completeFromS());
+        if (backedUp != null) {
+            LOG.warn("The cluster's {}", InvoiceStanding.describeLoss(backedUp));
+        }
         Inheritance inheritance = new Inheritance(history, settings);
         for (long sizeS : settings.windowsS()) {
             if (schema.selection().has(sizeS)) {

@@ -9,6 +9,7 @@ import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -98,6 +99,21 @@ public record Era(
     /** Every window that was due by this tick had sealed. */
     public long sealedThroughS() {
         return Sealing.throughS(committedS, holds);
+    }
+
+    /**
+     * When the first backup was taken that has windows from that time on, and was restored without a planned move.
+     *
+     * @param completeFromS of the cluster that comes after the earlier ones. Only a planned move leaves it as it was.
+     */
+    public static @Nullable Instant firstLossAfter(long fromS, List<Era> earlier, long completeFromS) {
+        for (int i = 0; i < earlier.size(); i++) {
+            long nextFromS = i + 1 < earlier.size() ? earlier.get(i + 1).completeFromS : completeFromS;
+            if (fromS < earlier.get(i).timeS && nextFromS != earlier.get(i).completeFromS) {
+                return Instant.ofEpochSecond(earlier.get(i).timeS);
+            }
+        }
+        return null;
     }
 
     /** The oldest era that sealed the window, which is the one that speaks for it. */

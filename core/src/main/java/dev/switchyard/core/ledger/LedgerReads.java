@@ -183,8 +183,10 @@ public final class LedgerReads {
     }
 
     public InvoiceStanding invoiceStanding(InvoiceStanding.Query query) {
+        long fromS = query.runs().stream().mapToLong(WindowRun::fromS).min().orElse(Long.MAX_VALUE);
         return new Unfinished(dueOrders(), revisions.unfinished().flaws())
-                .standingOf(query, adjustments().newest(), query.runs().stream().allMatch(this::isSealed));
+                .standingOf(query, adjustments().newest(), query.runs().stream().allMatch(this::isSealed))
+                .lackingCorrectionsAfter(Era.firstLossAfter(fromS, restoration.eras(), restoration.completeFromS()));
     }
 
     private List<Order> dueOrders() {

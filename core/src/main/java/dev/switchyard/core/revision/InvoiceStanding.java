@@ -1,6 +1,7 @@
 package dev.switchyard.core.revision;
 
 import dev.switchyard.protocol.WindowRun;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,12 +12,32 @@ import org.jspecify.annotations.Nullable;
  * @param sealed until all the windows are, a recompute can still give an order for them
  * @param awaited why an invoice must wait, if it must
  * @param flaws why the totals are incomplete, however long one waits
+ * @param lacksCorrectionsAfter if some of the windows are from a cluster that was lost: when its backup was taken. Nothing can
+ *     tell whether it corrected them later, so that is said, and is no flaw.
  */
 public record InvoiceStanding(
-        long position, boolean sealed, @Nullable String awaited, List<String> flaws) {
+        long position,
+        boolean sealed,
+        @Nullable String awaited,
+        List<String> flaws,
+        @Nullable Instant lacksCorrectionsAfter) {
 
     public static final String BACKFILLS =
             "some backfilled events are not adjustments yet, and status shows if a job is stuck on one";
+
+    /** Of windows that no lost cluster had. */
+    public InvoiceStanding(long position, boolean sealed, @Nullable String awaited, List<String> flaws) {
+        this(position, sealed, awaited, flaws, null);
+    }
+
+    public InvoiceStanding lackingCorrectionsAfter(@Nullable Instant backedUp) {
+        return new InvoiceStanding(position, sealed, awaited, flaws, backedUp);
+    }
+
+    public static String describeLoss(Instant backedUp) {
+        return "windows from before " + backedUp + " were restored from a backup of that time, so they lack any"
+                + " backfill or restatement that the lost cluster made afterwards";
+    }
 
     /** @param tenant null for all */
     public record Query(@Nullable String tenant, List<WindowRun> runs) {

@@ -50,6 +50,7 @@ import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.storage.RocksSealedStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -290,6 +291,24 @@ class RestoreTest {
         assertThat(standby.read(new Window(60, HOUR_S + DAY_S + 300)).origin()).isEqualTo(Origin.INCOMPLETE);
         assertThat(standby.read(new Window(60, HOUR_S + DAY_S + 360)).origin()).isEqualTo(Origin.OWN);
         assertThat(standby.state.reads().inheritedThroughS()).contains(HOUR_S + DAY_S + SETTINGS.maxFutureS());
+    }
+
+    @Test
+    void windowsOfALostClusterSayThroughLaterMovesThatTheyLackItsLastCorrections() throws IOException {
+        Ledger lost = withSealedHour();
+        Ledger second = new Ledger(SETTINGS, true, "v2", HOUR_S + 7200);
+        second.restore(lost.backup(), false);
+        second.runUntil(HOUR_S + 12_000);
+        Ledger third = new Ledger(SETTINGS, true, "v3", HOUR_S + 13_000);
+        third.restore(second.backup(), true);
+        long backedUpS = lost.state.reads().history().orElseThrow().newest().timeS();
+
+        for (Ledger ledger : List.of(second, third)) {
+            assertThat(List.of(HOUR, new Window(60, HOUR_S + 7800)))
+                    .map(window -> new InvoiceStanding.Query("a", List.of(WindowRun.of(window))))
+                    .map(query -> ledger.state.reads().invoiceStanding(query).lacksCorrectionsAfter())
+                    .containsExactly(Instant.ofEpochSecond(backedUpS), null);
+        }
     }
 
     @Test

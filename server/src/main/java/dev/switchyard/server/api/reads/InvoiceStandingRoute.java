@@ -40,7 +40,8 @@ public record InvoiceStandingRoute(RemoteLedger ledger, Settings settings) {
                                         standing.position(),
                                         standing.sealed(),
                                         InvoiceStanding.BACKFILLS,
-                                        standing.flaws())));
+                                        standing.flaws(),
+                                        standing.lacksCorrectionsAfter())));
     }
 
     private CompletableFuture<List<WindowRun>> runs(Request request) {
