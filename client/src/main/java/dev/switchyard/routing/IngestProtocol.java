@@ -15,19 +15,19 @@ public final class IngestProtocol {
     public static final int SUBMIT = 62;
     /** Takes the ticket of some {@link Answers}, and replies with the answers that were missing. */
     public static final int COLLECT = 63;
-    /** On the peer port only: replies with some of the events that the node keeps as refused. */
+    /** On the peer port only: replies with a page of the refused events of a log that the node leads. */
     public static final int LIST_REFUSALS = 64;
     /** On the peer port only: as {@link #SUBMIT}, but the node passes each run on to its leader. */
     public static final int RELAY = 65;
 
-    /** On the peer port only: takes another node's refusals, to keep a copy. */
-    public static final int COPY_REFUSALS = 66;
+    /** On the peer port only: appends refused events to a log that the node leads. */
+    public static final int KEEP_REFUSALS = 66;
 
     /** As {@link #SUBMIT}, but an event that is too late and has never counted becomes an adjustment. */
     public static final int BACKFILL = 67;
 
-    /** On the peer port only: takes the name of a node whose refusals this one should fetch again. */
-    public static final int FETCH_REFUSALS = 68;
+    /** On the peer port only: replies once the logs have the refused events that an earlier release left on the node. */
+    public static final int AWAIT_OLD_REFUSALS = 68;
 
     /** On the peer port only: as {@link #BACKFILL}, for events of the late list, which a closed log takes too. */
     public static final int BILL_LATE = 69;

@@ -25,7 +25,6 @@ import dev.switchyard.server.http.SenderLoops;
 import dev.switchyard.server.ingest.Ingest;
 import dev.switchyard.server.ingest.LeaderCaller;
 import dev.switchyard.server.ingest.refused.LateBilling;
-import dev.switchyard.server.ingest.refused.LateListRecord;
 import dev.switchyard.server.ingest.refused.RefusalRoutes;
 import dev.switchyard.server.ingest.refused.Refusals;
 import dev.switchyard.server.ledger.BackupRoutes;
@@ -72,7 +71,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -131,8 +129,6 @@ public final class Node implements AutoCloseable {
         watcher.every(1000, gauge::look);
         WarmUp warmUp = new WarmUp();
         LastingFailures failures = new LastingFailures(Loop::nowMs);
-        // Set before the first heartbeat.
-        CompletableFuture<Refusals> refusals = new CompletableFuture<>();
         Supplier<Vitals> vitals = () -> new Vitals(
                 disk.report(),
                 memory.state(),
@@ -141,7 +137,7 @@ public final class Node implements AutoCloseable {
                 warmUp.isRunning(),
                 budget.limitsReached(),
                 failures.report(),
-                refusals.join().awaited(),
+                List.of(),
                 workers.unrecordedLateUses(),
                 tls == null ? null : tls.expires());
         ControlPlane control =
@@ -163,6 +159,7 @@ public final class Node implements AutoCloseable {
                 failures,
                 budget));
         watcher.every(500, () -> partitions.fit(memory));
+        watcher.every(500, partitions::dropOldRefusals);
         LedgerService ledgerService = new LedgerService(
                 config.data(), config.charter(), readers, ledger, keep(new LedgerMemory(budget)), peerPort);
         Audits audits = new Audits(settings, control, ledger, caller, readers.prompt());
@@ -215,7 +212,7 @@ public final class Node implements AutoCloseable {
                 caller.leaders(),
                 control,
                 statuses,
-                new LateListRecord(bootFolder, host::isDiskProven),
+                new Refusals(config, rpc, caller, control, partitions),
                 turnstile,
                 pressure,
                 metrics.counting(partitions),
@@ -223,7 +220,6 @@ public final class Node implements AutoCloseable {
                 metrics.counting(partitions::billLate)));
         RpcServer clientPort = keep(new RpcServer(
                 clientNetwork.loops(), ingest::admits, Ingest.MAX_REQUEST_BYTES, tls == null ? null : tls.server()));
-        refusals.complete(ingest.refusals());
         clientPort.requireVersion(control::knownVersion);
         ingest.serve(clientPort, peerPort);
         ingest.giveUpSoonWhen(host::isCutOff);

@@ -155,9 +155,10 @@ class JavaClientTest {
             TestCluster.await("the events are stored", () -> listLate().size() == EVENTS);
             String leader = leaderOf(GroupId.partition(0));
             CLUSTER.local().kill(leader);
-            assertThat(CLUSTER.done("late").get("missing_nodes"))
-                    .map(JsonNode::asText)
-                    .containsExactly(leader);
+            TestCluster.await(
+                    "another leads",
+                    () -> CLUSTER.done("late").get("missing_nodes").isEmpty());
+            assertThat(listLate()).hasSize(EVENTS);
             CLUSTER.local().up();
             assertThat(listLate()).hasSize(EVENTS);
             assertThat(client.send(late).join().count(Verdict.TOO_LATE)).isEqualTo(EVENTS);

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * A page of the events that were refused as too late, each identity once.
  *
  * @param next what to pass as {@code after} for the next page; null on the last
- * @param dropped how many copies of refusals, of any tenant, the nodes that answered have had no room to keep
+ * @param dropped how many refusals, of any tenant, the logs that answered have had no room to keep
  * @param missingNodes the nodes that did not answer, whose events may be missing from this page
  */
 public record LateEvents(List<Event> events, @Nullable String next, long dropped, List<String> missingNodes) {

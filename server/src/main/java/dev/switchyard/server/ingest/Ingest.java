@@ -16,7 +16,6 @@ import dev.switchyard.routing.RpcCarrier;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.control.TokenDoubt;
-import dev.switchyard.server.ingest.refused.LateListRecord;
 import dev.switchyard.server.ingest.refused.Refusals;
 import dev.switchyard.server.overload.ClientTurns;
 import dev.switchyard.server.overload.PressureGauge;
@@ -80,7 +79,7 @@ public final class Ingest implements AutoCloseable {
             Leaders leaders,
             ClusterLink link,
             Supplier<List<ReplicaStatus>> replicas,
-            LateListRecord lateList,
+            Refusals refusals,
             Turnstile turnstile,
             PressureGauge gauge,
             PartitionIngress ingress,
@@ -89,7 +88,7 @@ public final class Ingest implements AutoCloseable {
         this.link = link;
         settings = config.charter().settings();
         scout = new LeaderScout(config, link, replicas);
-        refusals = new Refusals(config.data(), config.self().name(), peers, link, lateList);
+        this.refusals = refusals;
 
         submissions = new Submissions(settings.partitions(), loop, gauge::isStrained);
         local = refusals.around(ingress);
@@ -115,7 +114,7 @@ public final class Ingest implements AutoCloseable {
         Carrier backfills =
                 carrier(self, localBackfill, new RpcCarrier(peers, IngestProtocol.BACKFILL).telling(gauge::heard));
         backfillToLeaders = new EventRouter(settings.partitioner(), leaders, backfills, policy, routing);
-        localLateBill = refusals.aroundBackfill(lateBill);
+        localLateBill = lateBill;
         Carrier lateBills = carrier(self, localLateBill, new RpcCarrier(peers, IngestProtocol.BILL_LATE));
         lateBillToLeaders = new EventRouter(settings.partitioner(), leaders, lateBills, policy, routing);
         relay = new Relay(toLeaders, routing);
@@ -135,7 +134,7 @@ public final class Ingest implements AutoCloseable {
         clientPort.register(IngestProtocol.BACKFILL, request -> submissions.submit(backfillFromClients, request));
         peerPort.register(IngestProtocol.BACKFILL, request -> submissions.submit(localBackfill, request));
         peerPort.register(IngestProtocol.BILL_LATE, request -> submissions.submit(localLateBill, request));
-        refusals.serve(peerPort, loop);
+        refusals.serve(peerPort);
         loop.scheduleWithFixedDelay(this::look, 0, LOOK_MS, TimeUnit.MILLISECONDS);
     }
 

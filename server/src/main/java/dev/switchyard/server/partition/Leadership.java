@@ -7,6 +7,7 @@ import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.partition.Deferred;
 import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.PartitionLeader;
+import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
@@ -70,6 +71,14 @@ final class Leadership implements CommitLine.Subscriber {
                 () -> leader.submit(events, intake, node.timeline().guessRealTimeMs(), Loop.nowMs(), reply), reply));
     }
 
+    void keep(RefusalRun run, Consumer<Verdicts> sender) {
+        Consumer<Verdicts> reply = unanswered.admit(sender);
+        if (reply != null) {
+            leader.keep(run, Loop.nowMs(), reply);
+            poll();
+        }
+    }
+
     private void judge(Supplier<@Nullable Deferred> attempt, Consumer<Verdicts> reply) {
         try {
             Deferred run = attempt.get();
@@ -90,6 +99,10 @@ final class Leadership implements CommitLine.Subscriber {
     CompletableFuture<Void> drain(CompletableFuture<?> handover) {
         var unused = handover.whenCompleteAsync((done, failure) -> unanswered.reopen(), source.loop());
         return unanswered.drain();
+    }
+
+    boolean isCurrent() {
+        return leader.isCurrent();
     }
 
     BackfillFeeder backfills() {

@@ -6,6 +6,7 @@ import dev.switchyard.core.partition.Inheritance;
 import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.partition.PartitionState;
+import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
@@ -13,12 +14,16 @@ import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.server.control.NewLogs;
+import dev.switchyard.server.ingest.refused.LedLists;
+import dev.switchyard.server.ingest.refused.ReplicaLists;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.worker.WorkerProcess;
 import dev.switchyard.storage.Folders;
 import dev.switchyard.storage.identity.DamagedFileException;
 import dev.switchyard.storage.identity.DiskIdentityStore;
 import dev.switchyard.storage.identity.IdentitySnapshot;
+import dev.switchyard.storage.refusal.RefusalFiles;
+import dev.switchyard.transport.RpcException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
@@ -26,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -49,7 +55,7 @@ final class PartitionMachine implements ReplicatedMachine {
 
     private static final long UNREAD_RETRY_MS = 500;
 
-    private record Open(PartitionState state, DiskIdentityStore identities, Checkpoint snapshot) {
+    private record Open(PartitionState state, DiskIdentityStore identities, ReplicaLists lists, Checkpoint snapshot) {
         void expectSnapshotAt(Bookmark bookmark) {
             identities.expectSnapshotAt(
                     bookmark.checkpoint().index(), bookmark.lastEventsIndex(), state.checkpointIndexes());
@@ -58,12 +64,14 @@ final class PartitionMachine implements ReplicatedMachine {
 
     private final int partition;
     private final Path folder;
+    private final Path listsFolder;
     private final Replica replica;
     private final Loop loop;
     private final Partitions.Shared node;
     private final Consumer<PartitionMachine> onClose;
     private final AtomicLong longestQueuedMs = new AtomicLong();
     private @Nullable Open open;
+    private volatile @Nullable ReplicaLists heldLists;
     private volatile @Nullable Path restoredFrom;
     private volatile long restoredIndex;
     private boolean elected;
@@ -76,12 +84,14 @@ final class PartitionMachine implements ReplicatedMachine {
     PartitionMachine(
             int partition,
             Path folder,
+            Path listsFolder,
             Replica replica,
             Loop loop,
             Partitions.Shared node,
             Consumer<PartitionMachine> onClose) {
         this.partition = partition;
         this.folder = folder;
+        this.listsFolder = listsFolder;
         this.replica = replica;
         this.loop = loop;
         this.node = node;
@@ -90,23 +100,27 @@ final class PartitionMachine implements ReplicatedMachine {
 
     @Override
     public boolean checksOnRead(String fileName) {
-        return DiskIdentityStore.checksOnRead(fileName);
+        return DiskIdentityStore.checksOnRead(fileName) || RefusalFiles.isFile(fileName);
     }
 
     /** With a long memory they can fill a quarter of the disk. */
     @Override
     public boolean checksOnlyOnRead(String fileName) {
-        return checksOnRead(fileName);
+        return DiskIdentityStore.checksOnRead(fileName);
     }
 
     @Override
     public boolean bearsDamage(String fileName) {
-        return checksOnRead(fileName);
+        return DiskIdentityStore.checksOnRead(fileName);
     }
 
     @Override
     public void check(Path file) throws IOException {
-        DiskIdentityStore.check(file, folder);
+        if (RefusalFiles.isFile(file.getFileName().toString())) {
+            RefusalFiles.check(file);
+        } else {
+            DiskIdentityStore.check(file, folder);
+        }
     }
 
     /** The slow part runs on the log's own thread, since other partitions share the loop. */
@@ -133,6 +147,8 @@ final class PartitionMachine implements ReplicatedMachine {
         Checkpoint from = snapshot == null
                 ? Checkpoint.START
                 : Checkpoint.decode(Bytes.of(Files.readAllBytes(snapshot.resolve(CHECKPOINT_FILE))));
+        ReplicaLists lists = new ReplicaLists(listsFolder, snapshot, from.refusals(), this::listDamaged);
+        heldLists = lists;
         var host = new DiskIdentityStore.Host(
                 node.settings(),
                 node.longMemory()::allowance,
@@ -146,13 +162,17 @@ final class PartitionMachine implements ReplicatedMachine {
                 new PartitionState(
                         node.settings(), node.key(), store, from, List.of(), node.parking(), this::awaitsHeir),
                 store,
+                lists,
                 from));
     }
 
     @Override
     public long resume(List<Replica.Entry> stored) {
-        List<Bookmark> bookmarks =
-                stored.stream().map(entry -> Bookmark.decode(entry.bytes())).toList();
+        ReplicaLists lists = Objects.requireNonNull(heldLists);
+        List<Bookmark> bookmarks = stored.stream()
+                .map(entry -> Bookmark.decode(entry.bytes()))
+                .filter(bookmark -> lists.covers(bookmark.checkpoint().refusals()))
+                .toList();
         AtomicLong index = new AtomicLong();
         loop.await(() -> {
             Open restored = Objects.requireNonNull(open);
@@ -164,7 +184,8 @@ final class PartitionMachine implements ReplicatedMachine {
                     bookmarks,
                     node.parking(),
                     this::awaitsHeir);
-            open = new Open(state, restored.identities, restored.snapshot);
+            open = new Open(state, restored.identities, lists, restored.snapshot);
+            lists.resumeAt(state.refusals());
             bookmarks.forEach(open::expectSnapshotAt);
             index.set(state.index() > restored.snapshot.index() ? state.index() : -1);
         });
@@ -206,7 +227,7 @@ final class PartitionMachine implements ReplicatedMachine {
             Open current = Objects.requireNonNull(open);
             long previousIndex = current.state.index();
             try {
-                current.state.apply(index, entry, hint);
+                current.state.apply(index, entry, hint, current.lists::append);
             } catch (UncheckedIOException e) {
                 // The state is half changed. The replica decides whether it can be restored, as after a full disk.
                 refused.set(e);
@@ -310,7 +331,10 @@ final class PartitionMachine implements ReplicatedMachine {
         IdentitySnapshot files = current.identities.snapshot(point.index());
         node.background().execute(() -> {
             try (files) {
-                var unused = replica.trim(point.index(), snapshotOf(point, files));
+                var unused = replica.trim(point.index(), into -> {
+                    snapshotOf(point, files).writeTo(into);
+                    current.lists.writeTo(into, point.refusals());
+                });
             }
         });
     }
@@ -322,6 +346,10 @@ final class PartitionMachine implements ReplicatedMachine {
             current.identities.discard(damage);
             replica.damaged(String.valueOf(damage.getMessage()));
         }
+    }
+
+    private void listDamaged(Exception damage) {
+        loop.execute(() -> replica.damaged(damage.toString()));
     }
 
     /** A look-up may have been left half done, so it leads afresh in a moment. */
@@ -394,6 +422,38 @@ final class PartitionMachine implements ReplicatedMachine {
                 leading.submit(events, intake, reply);
             }
         });
+    }
+
+    CompletableFuture<Verdicts> keep(RefusalRun run) {
+        CompletableFuture<Verdicts> reply = new CompletableFuture<>();
+        loop.execute(() -> {
+            Leadership leading = leadership;
+            if (leading == null) {
+                reply.complete(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
+            } else {
+                leading.keep(run, reply::complete);
+            }
+        });
+        return reply;
+    }
+
+    /** See {@link LedLists#listsOf}. */
+    CompletableFuture<ReplicaLists.View> lists() {
+        return asLeader((state, identities) -> {
+            Leadership leading = leadership;
+            if (leading == null || !leading.isCurrent()) {
+                throw new RpcException(RpcException.Kind.NOT_LEADER, "this replica does not lead yet");
+            }
+            return new ReplicaLists.View(
+                    Objects.requireNonNull(open).lists,
+                    state.refusals(),
+                    state.routing().logs(node.settings()));
+        });
+    }
+
+    @Nullable
+    ReplicaLists heldLists() {
+        return heldLists;
     }
 
     /** Has a leader's feeder complete the result. It may never. */
@@ -526,6 +586,8 @@ final class PartitionMachine implements ReplicatedMachine {
 
     private void shut() {
         resign();
+        Optional.ofNullable(heldLists).ifPresent(ReplicaLists::close);
+        heldLists = null;
         if (open != null) {
             open.identities.close();
             open = null;
@@ -538,6 +600,7 @@ final class PartitionMachine implements ReplicatedMachine {
             shut();
             if (removed) {
                 Folders.delete(folder);
+                Folders.delete(listsFolder);
             }
         });
         onClose.accept(this);

@@ -8,6 +8,7 @@ import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.ParkingRoom;
+import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
@@ -21,6 +22,8 @@ import dev.switchyard.routing.PartitionIngress;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.control.NewLogs;
+import dev.switchyard.server.ingest.refused.LedLists;
+import dev.switchyard.server.ingest.refused.ReplicaLists;
 import dev.switchyard.server.ledger.CommitSender;
 import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.runtime.DiskSpace;
@@ -34,6 +37,7 @@ import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.SideWorkers;
 import dev.switchyard.server.worker.Workers;
 import dev.switchyard.storage.identity.Allowance;
+import dev.switchyard.transport.RpcException;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.util.List;
@@ -51,9 +55,10 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The partition replicas on one node, and the threads that they share. */
-public final class Partitions implements PartitionIngress, AutoCloseable {
+public final class Partitions implements PartitionIngress, LedLists, AutoCloseable {
     private static final int CORES = Runtime.getRuntime().availableProcessors();
     /**
      * The kernel shares a busy core by thread. With a single loop, a new leader's backlog would get one share, and wait
@@ -73,6 +78,8 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
     private static final long LAGGING_S = 3;
     /** Longer than most pauses of the collector. */
     private static final long QUEUED_MS = 100;
+
+    private static final long ROOM_OF_EACH_LIST_BYTES = 512L << 20;
 
     /** What every partition on a node uses. */
     record Shared(
@@ -174,6 +181,8 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
         PartitionMachine machine = new PartitionMachine(
                 partition,
                 folder.resolve(GroupId.partition(partition).toString()),
+                folder.resolveSibling("refusals")
+                        .resolve(GroupId.partition(partition).toString()),
                 replica,
                 loop,
                 shared,
@@ -252,6 +261,33 @@ public final class Partitions implements PartitionIngress, AutoCloseable {
             reply.complete(verdicts);
         });
         return reply;
+    }
+
+    @Override
+    public CompletableFuture<ReplicaLists.View> listsOf(int log) {
+        PartitionMachine machine = machines.get(log);
+        return machine == null
+                ? CompletableFuture.failedFuture(new RpcException(RpcException.Kind.NOT_LEADER, "the log has moved"))
+                : machine.lists();
+    }
+
+    @Override
+    public CompletableFuture<Verdicts> append(int log, RefusalRun run) {
+        PartitionMachine machine = machines.get(log);
+        if (machine == null || !machine.isLeading()) {
+            return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
+        }
+        return machine.followersLackRoom() || shared.disk.isLow()
+                ? CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NO_ROOM))
+                : machine.keep(run);
+    }
+
+    public void dropOldRefusals() {
+        ReplicaLists.fit(
+                machines.values().stream()
+                        .flatMap(machine -> Stream.ofNullable(machine.heldLists()))
+                        .toList(),
+                ROOM_OF_EACH_LIST_BYTES);
     }
 
     /** Whether it has no room for new identities. */

@@ -121,10 +121,9 @@ class GatewayTest extends IngestFixture {
                 .hasSize(10)
                 .allMatch(event -> event.tenant().equals("tenant-7"));
 
-        await(() -> cluster.nodes.stream()
-                .allMatch(node -> node.ingest.refusals().awaited().isEmpty()));
-        cluster.nodes.get(1).kill();
+        // An earlier release founded this cluster, so the node may have a list of its own.
+        cluster.nodes.get(2).kill();
         assertThat(first.ingest.refusals().listing().late(null, null, 70).join().missingNodes())
-                .containsExactly("node-1");
+                .containsExactly("node-2");
     }
 }

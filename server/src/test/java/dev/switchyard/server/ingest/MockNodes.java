@@ -19,7 +19,7 @@ import dev.switchyard.protocol.Verdicts.Outcome;
 import dev.switchyard.routing.PartitionIngress;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
-import dev.switchyard.server.ingest.refused.LateListRecord;
+import dev.switchyard.server.ingest.refused.Refusals;
 import dev.switchyard.server.overload.Pressure;
 import dev.switchyard.server.overload.PressureGauge;
 import dev.switchyard.server.overload.Turnstile;
@@ -28,9 +28,7 @@ import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcClient;
 import dev.switchyard.transport.RpcServer;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -38,7 +36,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -60,7 +57,7 @@ final class MockNodes implements AutoCloseable {
     final Set<List<String>> accepted = ConcurrentHashMap.newKeySet();
     volatile boolean revoked;
     volatile boolean inTouch = true;
-    volatile boolean namesWereLent;
+    final MockLists lists;
 
     private final Path folder;
     private final Charter charter;
@@ -88,7 +85,9 @@ final class MockNodes implements AutoCloseable {
             }
             Encoder codes = new Encoder();
             for (EventReader event = new EventReader(events); event.next(); ) {
-                codes.putByte(verdict(partition, event).code());
+                Verdict verdict = verdict(partition, event);
+                lists.note(partition, verdict, event);
+                codes.putByte(verdict.code());
             }
             return CompletableFuture.completedFuture(
                     new Verdicts(Outcome.JUDGED, LOG_TIME_S, codes.bytes().copy()));
@@ -116,17 +115,25 @@ final class MockNodes implements AutoCloseable {
 
     MockNodes(Path folder) throws IOException {
         this.folder = folder;
+        lists = new MockLists(folder, PARTITIONS);
         while (nodes.size() < 3) {
             bind();
         }
         charter = new Charter(
                 1, "test", "peer", 1, 2, "", settings, Retention.defaults(settings), false, List.copyOf(members));
-        nodes.forEach(node -> start(node, node.self.name()));
+        nodes.forEach(this::start);
     }
 
-    private void start(Node node, String disk) {
+    private void start(Node node) {
         NodeConfig config = new NodeConfig(
-                charter, node.self, "127.0.0.1", List.of(), folder.resolve(disk), false, null, Duration.ZERO);
+                charter,
+                node.self,
+                "127.0.0.1",
+                List.of(),
+                folder.resolve(node.self.name()),
+                false,
+                null,
+                Duration.ZERO);
         node.caller = new LeaderCaller(node.peers, config);
         node.ingest = new Ingest(
                 config,
@@ -135,7 +142,7 @@ final class MockNodes implements AutoCloseable {
                 node.caller.leaders(),
                 link(),
                 node::statuses,
-                new LateListRecord(memoryOf(node), () -> !namesWereLent),
+                new Refusals(config, node.peers, node.caller, link(), lists),
                 new Turnstile(64 << 20, () -> Pressure.NONE),
                 new PressureGauge(() -> false, () -> false, () -> false, () -> 0),
                 (p, events) -> {
@@ -147,37 +154,14 @@ final class MockNodes implements AutoCloseable {
         node.ingest.serve(node.clientPort, node.peerPort);
     }
 
-    /** Starts a node with an empty disk, in the place of one that is stopped for good. */
-    Node replace(int old, String name) {
-        return startAgain(old, name, "disk-" + UUID.randomUUID());
+    /** On the same disks, with empty logs. */
+    MockNodes restartAll() throws IOException {
+        close();
+        return new MockNodes(folder);
     }
 
-    /** Within the same boot. */
-    Node restart(int old) {
-        String name = nodes.get(old).self.name();
-        return startAgain(old, name, name);
-    }
-
-    /** The first that it had. */
     Path diskOf(int node) {
         return folder.resolve(nodes.get(node).self.name());
-    }
-
-    private Path memoryOf(Node node) {
-        try {
-            return Files.createDirectories(folder.resolve(node.self.name() + ".memory"));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private Node startAgain(int old, String name, String disk) {
-        nodes.get(old).stop();
-        Node node = listening(name);
-        start(node, disk);
-        nodes.set(old, node);
-        members.set(old, node.self);
-        return node;
     }
 
     ClientBuilder client() {
@@ -254,7 +238,7 @@ final class MockNodes implements AutoCloseable {
                 getClass().getClassLoader(),
                 new Class<?>[] {ClusterLink.class},
                 (proxy, method, arguments) -> switch (method.getName()) {
-                    case "members", "keepers" ->
+                    case "members" ->
                         members.stream()
                                 .sorted(Comparator.comparing(Member::name))
                                 .toList();

@@ -9,34 +9,27 @@ import dev.switchyard.client.SwitchyardClient;
 import dev.switchyard.client.UsageEvent;
 import dev.switchyard.client.api.LateEvents;
 import dev.switchyard.client.api.RefusedEvents;
-import dev.switchyard.protocol.Amount;
+import dev.switchyard.core.refusal.RefusalList;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
 import dev.switchyard.protocol.cloudevents.DecodedEvents;
-import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.routing.PartitionIngress;
-import dev.switchyard.server.ingest.refused.RefusalListing;
-import dev.switchyard.server.ingest.refused.Refusals;
-import dev.switchyard.transport.Network;
-import dev.switchyard.transport.RpcException;
-import dev.switchyard.transport.RpcServer;
+import dev.switchyard.storage.Folders;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RefusalsTest extends IngestFixture {
@@ -111,35 +104,6 @@ class RefusalsTest extends IngestFixture {
                 .contains("no JSON");
     }
 
-    @Test
-    void refusalsOutliveTheNodeThatMadeThemEvenIfAnotherWasDown() {
-        cluster.nodes.get(1).kill();
-        post(0, 0, 100, Instant.EPOCH).join();
-        first.ingest.refusals().keepInvalid(decode("{}").invalid(), 0).join();
-
-        first.kill();
-
-        assertThat(late(2)).hasSize(100);
-        assertThat(refused(2, null)).hasSize(1);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"node-", "successor-"})
-    void refusalsOutliveEveryDiskOrNodeBeingReplacedInTurn(String newName) throws Exception {
-        post(0, 0, 20_000, Instant.EPOCH).join();
-        first.ingest.refusals().keepInvalid(decode("{}").invalid(), 0).join();
-
-        for (int old = 0; old < 3; old++) {
-            MockNodes.Node fresh = cluster.replace(old, newName + old);
-            await(() -> fresh.ingest.refusals().awaited().isEmpty());
-        }
-
-        cluster.nodes.get(0).kill();
-        cluster.nodes.get(1).kill();
-        assertThat(lateIds(cluster.nodes.get(2).ingest.refusals().listing())).hasSize(20_000);
-        assertThat(refused(2, null)).hasSize(1);
-    }
-
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -172,169 +136,92 @@ class RefusalsTest extends IngestFixture {
     }
 
     @Test
-    void aLateEventIsNotRefusedWhileNoOtherNodeCanKeepIt() {
-        post(0, 0, 100, MockNodes.NOW).join();
-        cluster.nodes.get(1).kill();
-        cluster.nodes.get(2).kill();
+    void moreInvalidEventsThanOneEntryHoldsAreAllListed() throws InterruptedException {
+        String lines = IntStream.range(0, 40)
+                .mapToObj(id -> "{'id':'" + id + "','data':'" + "x".repeat(100_000) + "'}")
+                .collect(Collectors.joining("\n"));
 
-        assertThat(post(0, 100, 110, Instant.EPOCH).join().count(Verdict.UNKNOWN))
-                .isEqualTo(10);
+        first.ingest.refusals().keepInvalid(decode(lines).invalid(), 7).join();
+
+        await(() -> cluster.lists.count(RefusalList.INVALID_OR_EARLY) == 40);
+        assertThat(first.ingest
+                        .refusals()
+                        .listing()
+                        .invalidOrEarly(null, true, null, 1)
+                        .join()
+                        .dropped())
+                .isEqualTo(7);
     }
 
     @Test
-    void aLateEventIsNotRefusedWhileTheOnlyOtherNodeIsTooBusyToKeepIt() throws Exception {
-        post(0, 0, 100, MockNodes.NOW).join();
-        cluster.nodes.get(1).kill();
-        cluster.nodes.get(2).kill();
-        AtomicInteger turnedAway = new AtomicInteger();
-        try (Network network = new Network(1);
-                RpcServer busy = new RpcServer(network.loops(), "peer"::equals, Ingest.MAX_REQUEST_BYTES, null)) {
-            busy.register(IngestProtocol.COPY_REFUSALS, request -> {
-                turnedAway.incrementAndGet();
-                throw new RpcException(RpcException.Kind.FAILED, "too many refusals are waiting for the disk");
-            });
-            busy.listen("127.0.0.1", cluster.nodes.get(1).self.port() + 2);
+    void aBackfillTakesItsEventsOffTheListAndWritesNothingForOthers() throws InterruptedException {
+        Bytes listed = decode("{'id':'1','source':'s','subject':'t','type':'m','time':'2001-01-01T00:00:00Z'}")
+                .run();
+        Bytes other = decode("{'id':'2','source':'s','subject':'t','type':'m','time':'2001-01-01T00:00:00Z'}")
+                .run();
+        first.ingest.gateway().submit(listed, 1).join();
+        EventReader event = new EventReader(listed);
+        event.next();
+        Verdicts adjusted =
+                new Verdicts(Verdicts.Outcome.JUDGED, MockNodes.LOG_TIME_S, new byte[] {Verdict.ADJUSTED.code()});
+        PartitionIngress backfill =
+                first.ingest.refusals().aroundBackfill((log, events) -> CompletableFuture.completedFuture(adjusted));
 
-            while (turnedAway.get() == 0) {
-                assertThat(post(0, 100, 110, Instant.EPOCH).join().count(Verdict.UNKNOWN))
-                        .isEqualTo(10);
-            }
-        }
+        backfill.submit(cluster.partitionOf(event), other).join();
+        backfill.submit(cluster.partitionOf(event), listed).join();
+
+        await(() -> late(0).isEmpty());
+        assertThat(cluster.lists.runs()).isEqualTo(2);
     }
 
     @Test
-    void inAFloodEveryEventThatIsToldThatItIsTooLateIsListed() {
-        int perRun = 40;
-        byte[] tooLate = new byte[perRun];
-        Arrays.fill(tooLate, Verdict.TOO_LATE.code());
-        Refusals refusals = first.ingest.refusals();
-        PartitionIngress refusing = refusals.around((partition, sent) ->
-                CompletableFuture.completedFuture(new Verdicts(Verdicts.Outcome.JUDGED, 1, tooLate)));
-        List<Bytes> runs = IntStream.range(0, 25)
-                .mapToObj(run -> largeEvents(run * perRun, perRun))
-                .toList();
-
-        List<CompletableFuture<Verdicts>> told =
-                runs.stream().map(run -> refusing.submit(0, run)).toList();
-
-        List<String> refused = IntStream.range(0, runs.size() * perRun)
-                .filter(id -> told.get(id / perRun).join().get(id % perRun) == Verdict.TOO_LATE)
-                .mapToObj(id -> "id-" + id)
-                .toList();
-        assertThat(lateIds(refusals.listing())).isNotEmpty().containsAll(refused);
-        assertThat(refusals.listing().late(null, null, 1).join().dropped()).isZero();
-    }
-
-    @Test
-    void aRequestWithMoreLateEventsThanAreCopiedAtOnceIsAnsweredAfterSomeWholeResends() throws Exception {
-        int perRun = 40;
-        byte[] tooLate = new byte[perRun];
-        Arrays.fill(tooLate, Verdict.TOO_LATE.code());
-        Refusals refusals = first.ingest.refusals();
-        PartitionIngress refusing = refusals.around((partition, sent) ->
-                CompletableFuture.completedFuture(new Verdicts(Verdicts.Outcome.JUDGED, 1, tooLate)));
-        List<Bytes> runs = IntStream.range(0, 12)
-                .mapToObj(run -> largeEvents(run * perRun, perRun))
-                .toList();
-
-        long unanswered = runs.size();
-        for (int resend = 0; resend < 2 * runs.size() && unanswered > 0; resend++) {
-            List<CompletableFuture<Verdicts>> told =
-                    runs.stream().map(run -> refusing.submit(0, run)).toList();
-            unanswered = told.stream()
-                    .filter(verdicts -> verdicts.join().get(0) != Verdict.TOO_LATE)
-                    .count();
-        }
-
-        assertThat(unanswered).isZero();
-        assertThat(lateIds(refusals.listing())).hasSize(runs.size() * perRun);
-    }
-
-    private static Bytes largeEvents(int firstId, int count) {
-        Encoder run = new Encoder();
-        Bytes name = Bytes.utf8("n");
-        Bytes rest = Bytes.utf8("{\"data\":{\"text\":\"" + "x".repeat(100_000) + "\"}}");
-        for (int id = firstId; id < firstId + count; id++) {
-            EventFormat.write(run, 0, name, name, name, Bytes.utf8("id-" + id), new Amount(), rest);
-        }
-        return run.bytes();
-    }
-
-    @Test
-    void aNodeThatCannotWriteALateEventRefusesItOnlyIfTwoOthersHaveIt() throws Exception {
-        Files.createFile(Files.createDirectories(cluster.diskOf(0)).resolve("late"));
-        assertThat(post(0, 0, 10, Instant.EPOCH).join().count(Verdict.TOO_LATE)).isEqualTo(10);
-
-        cluster.nodes.get(2).kill();
-        assertThat(post(0, 10, 20, Instant.EPOCH).join().count(Verdict.UNKNOWN)).isEqualTo(10);
-    }
-
-    @Test
-    void aPeerThatCannotWriteALateEventDoesNotCountAsItsSecondNode() throws Exception {
-        Files.createFile(Files.createDirectories(cluster.diskOf(1)).resolve("late"));
-        cluster.nodes.get(2).kill();
-
-        assertThat(post(0, 0, 10, Instant.EPOCH).join().count(Verdict.UNKNOWN)).isEqualTo(10);
-    }
-
-    @Test
-    void aNodeWithANewDiskDoesNotStandInForOneThatIsDown() {
-        cluster.nodes.get(2).kill();
-        cluster.replace(1, "node-1");
+    void aListingNamesTheNodesOfALogThatItCouldNotReadOrDoesNotKnowOf() {
+        cluster.lists.split();
 
         assertThat(first.ingest.refusals().listing().late(null, null, 10).join().missingNodes())
-                .contains("node-1", "node-2");
+                .hasSize(3);
     }
 
-    @Test
-    void aRestartedNodeStillStandsInForOneThatIsDown() throws Exception {
-        copyLateEventsAndLoseTheThirdNode();
-        cluster.restart(1);
-
-        assertThat(missingLateLists()).containsExactly("node-2");
-    }
-
-    @Test
-    void aRestartedNodeThatHasLostItsLateListDoesNotStandIn() throws Exception {
-        copyLateEventsAndLoseTheThirdNode();
-        cluster.replace(1, "node-1");
-
-        assertThat(missingLateLists()).containsExactly("node-1", "node-2");
-    }
-
-    @Test
-    void aNodeWhoseNameAnotherMayHaveHeldDoesNotStandInEvenAfterASecondRestart() throws Exception {
-        copyLateEventsAndLoseTheThirdNode();
-        cluster.namesWereLent = true;
-        cluster.restart(1);
-        assertThat(missingLateLists()).containsExactly("node-1", "node-2");
-
-        cluster.namesWereLent = false;
-        cluster.restart(1);
-        assertThat(missingLateLists()).containsExactly("node-1", "node-2");
-    }
-
-    private void copyLateEventsAndLoseTheThirdNode() throws InterruptedException {
-        for (MockNodes.Node node : cluster.nodes) {
-            await(() -> node.ingest.refusals().awaited().isEmpty());
+    /** Each release wrote its folder itself, when it refused these three events. */
+    @ParameterizedTest
+    @CsvSource({"0.1, true", "0.2, true", "0.3, false"})
+    void theThreeCopiesOfAnEarlierReleasesListEnterTheLogsWholeAndOnce(String release, boolean mayHaveCounted)
+            throws Exception {
+        for (int node = 0; node < 3; node++) {
+            cluster.nodes
+                    .get(node)
+                    .ingest
+                    .refusals()
+                    .listing()
+                    .late(null, null, 1)
+                    .join();
+            Path folder = Files.createDirectories(cluster.diskOf(node).resolve("late"));
+            for (Path file : Folders.list(Path.of("src/test/resources/late-list-" + release), "")) {
+                Files.copy(file, folder.resolve(file.getFileName()));
+            }
         }
-        cluster.nodes.get(2).kill();
-        post(0, 0, 10, Instant.EPOCH).join();
-    }
 
-    private static Set<String> lateIds(RefusalListing listing) {
-        Set<String> ids = new HashSet<>();
-        String after = null;
-        do {
-            LateEvents page = listing.late(null, after, 10_000).join();
-            page.events().forEach(event -> ids.add(event.id()));
-            after = page.next();
-        } while (after != null);
-        return ids;
-    }
+        cluster = cluster.restartAll();
 
-    private List<String> missingLateLists() {
-        return first.ingest.refusals().listing().late(null, null, 10).join().missingNodes();
+        await(() -> IntStream.range(0, 3)
+                .noneMatch(node -> Files.exists(cluster.diskOf(node).resolve("late"))));
+        assertThat(late(0))
+                .allMatch(event -> event.mayHaveCounted() == mayHaveCounted
+                        && event.refusedAt().toString().startsWith("2027-01-07T12:34"))
+                .extracting(event -> "%s %s %s %s %s %s %s"
+                        .formatted(
+                                event.tenant(),
+                                event.meter(),
+                                event.source(),
+                                event.id(),
+                                event.time(),
+                                event.value(),
+                                event.rest()))
+                .containsExactlyInAnyOrder(
+                        "acme calls edge 0f8fad5b-d9cb-469f-a165-70867728950e 2020-01-01T00:00:00.500Z 1.25 {\"data\":{\"region\":\"eu\"}}",
+                        "acme bytes edge wide 2020-01-01T00:00:01Z 123456789012345678901234567890.5 null",
+                        "globex calls edge none 2020-01-01T00:00:02Z null null");
+        assertThat(cluster.lists.count(RefusalList.LATE)).isEqualTo(3);
     }
 
     private BatchResult send(EventBatch batch) throws Exception {

@@ -2,6 +2,8 @@ package dev.switchyard.server.ingest.refused;
 
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.client.api.LateBill;
+import dev.switchyard.core.refusal.Refusal;
+import dev.switchyard.core.refusal.RefusalList;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Verdict;
@@ -11,10 +13,12 @@ import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.runtime.Loop;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.stream.IntStream;
 
 /** {@code POST /v1/late-events/bill}: backfills a page of the late list, and takes what has then counted off it. */
 public final class LateBilling {
@@ -51,13 +55,12 @@ public final class LateBilling {
         Encoder run = new Encoder();
         page.refusals().forEach(refusal -> run.putRaw(refusal.event()));
         long startMs = Loop.nowMs();
-        return backfill.apply(run.bytes(), page.refusals().size())
+        return backfill.apply(run.bytes(), page.listed().size())
                 .thenApply(result -> {
                     pageEvents = nextPageEvents(pageEvents, result.size(), Loop.nowMs() - startMs);
                     return result;
                 })
-                .thenComposeAsync(result -> refusals.settleEverywhere(counted(page.refusals(), result))
-                        .thenApply(settled -> report(page, result)));
+                .thenComposeAsync(result -> settle(page.listed(), result).thenApply(settled -> report(page, result)));
     }
 
     private static int nextPageEvents(int allowed, int sent, long tookMs) {
@@ -67,14 +70,21 @@ public final class LateBilling {
         return Math.max(allowed, Math.min(MOST_PAGE_EVENTS, 2 * sent));
     }
 
-    private static List<Refusal> counted(List<Refusal> sent, BatchResult result) {
-        return IntStream.range(0, sent.size())
-                .filter(event -> result.verdict(event).isCounted())
-                .mapToObj(event -> Refusal.settled(
-                        sent.get(event).origin(),
-                        result.loggedAtS(event),
-                        sent.get(event).event()))
-                .toList();
+    /** An event whose settlement is lost stays listed, and is a duplicate the next time. */
+    private CompletableFuture<Void> settle(List<RefusalListing.Listed> sent, BatchResult result) {
+        Map<Integer, List<Refusal>> byLog = new HashMap<>();
+        for (int event = 0; event < sent.size(); event++) {
+            RefusalListing.Listed listed = sent.get(event);
+            if (result.verdict(event).isCounted()) {
+                long atS = Math.max(listed.refusal().atS(), result.loggedAtS(event));
+                byLog.computeIfAbsent(listed.log(), none -> new ArrayList<>()).add(Refusal.settled(atS, listed.key()));
+            }
+        }
+        return CompletableFuture.allOf(byLog.entrySet().stream()
+                        .map(some ->
+                                refusals.remote().append(some.getKey(), RefusalList.LATE, some.getValue(), 0, false))
+                        .toArray(CompletableFuture<?>[]::new))
+                .exceptionally(failure -> null);
     }
 
     private static LateBill report(RefusalListing.Merged page, BatchResult result) {

@@ -2,12 +2,16 @@ package dev.switchyard.server.ingest.refused;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -20,9 +24,34 @@ final class RefusalKeys {
 
     static final int LENGTH = 1 + 2 * HASH_BYTES;
 
+    private static final int TENANT_BITS = 13;
+    private static final int IDENTITY_BITS = 23;
+
+    static final int RANK_BITS = TENANT_BITS + IDENTITY_BITS;
+
+    static final Comparator<byte[]> ORDER =
+            Comparator.comparingLong(RefusalKeys::rank).thenComparing(Arrays::compareUnsigned);
+
     private final MessageDigest sha256 = sha256();
 
-    static MessageDigest sha256() {
+    /** The first bits of both hashes, which is all that an index holds of a key. A tenant's ranks are adjacent. */
+    static long rank(byte[] key) {
+        ByteBuffer hashes = ByteBuffer.wrap(key);
+        long tenant = hashes.getLong(1) >>> (Long.SIZE - TENANT_BITS);
+        return tenant << IDENTITY_BITS | hashes.getInt(1 + HASH_BYTES) >>> (Integer.SIZE - IDENTITY_BITS);
+    }
+
+    static long firstRank(byte[] prefix) {
+        return rank(Arrays.copyOf(prefix, LENGTH));
+    }
+
+    static long lastRank(byte[] prefix) {
+        byte[] last = Arrays.copyOf(prefix, LENGTH);
+        Arrays.fill(last, prefix.length, LENGTH, (byte) -1);
+        return rank(last);
+    }
+
+    private static MessageDigest sha256() {
         try {
             return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
@@ -31,12 +60,18 @@ final class RefusalKeys {
     }
 
     byte[] of(Refusal refusal) {
+        if (refusal.isSettled()) {
+            return refusal.event().copy();
+        }
         if (refusal.asText()) {
             Map<String, String> attributes = refusal.attributes();
             return hashes(
                     Bytes.utf8(attributes.getOrDefault("subject", "")), identityOrText(attributes, refusal.event()));
         }
-        EventReader event = refusal.decoded();
+        return of(refusal.decoded());
+    }
+
+    byte[] of(EventReader event) {
         return hashes(event.tenantBytes(), new Bytes(event.array(), event.keyOffset(), event.identityLength()));
     }
 

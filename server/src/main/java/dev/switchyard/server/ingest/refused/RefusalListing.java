@@ -2,42 +2,62 @@ package dev.switchyard.server.ingest.refused;
 
 import dev.switchyard.client.api.LateEvents;
 import dev.switchyard.client.api.RefusedEvents;
-import dev.switchyard.core.control.cluster.Member;
-import dev.switchyard.protocol.Bytes;
-import dev.switchyard.routing.IngestProtocol;
+import dev.switchyard.core.refusal.Refusal;
+import dev.switchyard.core.refusal.RefusalList;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.ingest.refused.RefusalPage.Entry;
-import dev.switchyard.transport.Rpc;
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Lists the whole cluster's refused events, by merging a page from every node. */
+/** Lists the whole cluster's refused events, by merging a page from every log. */
 public final class RefusalListing {
-    private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final int MAX_FETCH_BYTES = 8 << 20;
-    private static final int MIN_NODE_ENTRIES = 32;
-    private static final Comparator<byte[]> KEY_ORDER = Arrays::compareUnsigned;
+    private static final int MIN_LOG_ENTRIES = 32;
 
-    private final Rpc peers;
-    private final Supplier<List<Member>> members;
+    private final RemoteLists remote;
+    private final ClusterLink link;
+    private final IntSupplier logs;
+    private final OldLists oldLists;
+    private final LongSupplier invalidSkippedHere;
 
-    record Merged(List<Refusal> refusals, @Nullable String next, long dropped, List<String> missing) {}
+    /** @param log the one that has the record. After a split, another may have one of the same identity. */
+    record Listed(int log, byte[] key, Refusal refusal) {
+        Listed then(Listed next) {
+            return Refusal.standing(refusal, next.refusal).equals(refusal) ? this : next;
+        }
+    }
 
-    RefusalListing(Rpc peers, Supplier<List<Member>> members) {
-        this.peers = peers;
-        this.members = members;
+    record Merged(List<Listed> listed, @Nullable String next, long dropped, List<String> missing) {
+        Stream<Refusal> refusals() {
+            return listed.stream().map(Listed::refusal);
+        }
+    }
+
+    RefusalListing(
+            RemoteLists remote,
+            ClusterLink link,
+            IntSupplier logs,
+            OldLists oldLists,
+            LongSupplier invalidSkippedHere) {
+        this.remote = remote;
+        this.link = link;
+        this.logs = logs;
+        this.oldLists = oldLists;
+        this.invalidSkippedHere = invalidSkippedHere;
     }
 
     /**
@@ -49,7 +69,7 @@ public final class RefusalListing {
     public CompletableFuture<LateEvents> late(@Nullable String tenant, @Nullable String after, int limit) {
         return list(RefusalList.LATE, tenant, after, limit)
                 .thenApply(page -> new LateEvents(
-                        page.refusals.stream().map(RefusalText::late).toList(), page.next, page.dropped, page.missing));
+                        page.refusals().map(RefusalText::late).toList(), page.next, page.dropped, page.missing));
     }
 
     /**
@@ -61,87 +81,72 @@ public final class RefusalListing {
             @Nullable String tenant, boolean seesAll, @Nullable String after, int limit) {
         return list(RefusalList.INVALID_OR_EARLY, tenant, after, limit)
                 .thenApply(page -> new RefusedEvents(
-                        page.refusals.stream()
+                        page.refusals()
                                 .map(refusal -> RefusalText.refused(refusal, seesAll))
                                 .toList(),
                         page.next,
-                        page.dropped,
+                        page.dropped + invalidSkippedHere.getAsLong(),
                         page.missing));
     }
 
-    /** Reads on past events that have been billed, so that only the last page is empty. */
     CompletableFuture<Merged> list(RefusalList list, @Nullable String tenant, @Nullable String after, int limit) {
-        return fetch(list, tenant, after, limit)
-                .thenCompose(page -> page.refusals.isEmpty() && page.next != null
-                        ? list(list, tenant, page.next, limit)
+        byte[] cursor = cursor(after);
+        if (link.members().isEmpty()) {
+            return CompletableFuture.failedFuture(new IllegalStateException("this node does not know the others yet"));
+        }
+        // In this order, so that what a node no longer holds is in the pages.
+        return oldLists.holders().thenCompose(holders -> readOn(list, tenant, cursor, limit, holders));
+    }
+
+    /** Reads on past events that have been billed, so that only the last page is empty. */
+    private CompletableFuture<Merged> readOn(
+            RefusalList list, @Nullable String tenant, byte @Nullable [] after, int limit, List<String> missingSoFar) {
+        int count = logs.getAsInt();
+        int perLog = Math.min(
+                limit, Math.max(MIN_LOG_ENTRIES, 4 * limit / link.members().size()));
+        RefusalQuery query = new RefusalQuery(list, tenant, after, perLog, MAX_FETCH_BYTES / count, count);
+        Set<String> missing = new ConcurrentSkipListSet<>(missingSoFar);
+        List<CompletableFuture<RefusalPage>> pages = IntStream.range(0, count)
+                .mapToObj(log -> remote.page(log, query).exceptionally(failure -> {
+                    missing.addAll(Objects.requireNonNull(link.placement().get(GroupId.partition(log))));
+                    return RefusalPage.EMPTY;
+                }))
+                .toList();
+        return CompletableFuture.allOf(pages.toArray(CompletableFuture<?>[]::new))
+                .thenApplyAsync(
+                        all -> merge(pages.stream().map(CompletableFuture::join).toList(), limit, missing))
+                .thenCompose(page -> page.listed.isEmpty() && page.next != null
+                        ? readOn(list, tenant, cursor(page.next), limit, page.missing)
                         : CompletableFuture.completedFuture(page));
     }
 
-    private CompletableFuture<Merged> fetch(
-            RefusalList list, @Nullable String tenant, @Nullable String after, int limit) {
-        List<Member> nodes = members.get();
-        if (nodes.isEmpty()) {
-            return CompletableFuture.failedFuture(new IllegalStateException("this node does not know the others yet"));
-        }
-        int perNode = Math.min(limit, Math.max(MIN_NODE_ENTRIES, 4 * limit / nodes.size()));
-        Bytes query = new RefusalQuery(
-                        list,
-                        new RefusalKeys().prefix(tenant),
-                        Origins.ALL,
-                        cursor(after),
-                        perNode,
-                        MAX_FETCH_BYTES / nodes.size())
-                .encode();
-        Set<String> missing = ConcurrentHashMap.newKeySet();
-        List<CompletableFuture<RefusalPage>> pages = nodes.stream()
-                .map(node -> peers.call(node.peerAddress(), IngestProtocol.LIST_REFUSALS, TIMEOUT, query)
-                        .thenApply(RefusalPage::decode)
-                        .exceptionally(failure -> {
-                            missing.add(node.name());
-                            return RefusalPage.EMPTY;
-                        }))
-                .toList();
-        return CompletableFuture.allOf(pages.toArray(CompletableFuture<?>[]::new))
-                .thenApplyAsync(unused -> {
-                    List<RefusalPage> answers =
-                            pages.stream().map(CompletableFuture::join).toList();
-                    Set<String> silent = Set.copyOf(missing);
-                    for (int node = 0; node < nodes.size(); node++) {
-                        // It cannot stand in for a node whose list it has not copied.
-                        if (answers.get(node).awaits().stream().anyMatch(silent::contains)) {
-                            missing.add(nodes.get(node).name());
-                        }
-                    }
-                    return merge(answers, limit, missing);
-                });
-    }
-
-    private static byte[] cursor(@Nullable String after) {
+    private static byte @Nullable [] cursor(@Nullable String after) {
         if (after != null && !after.matches("\\p{XDigit}{" + 2 * RefusalKeys.LENGTH + "}")) {
             throw new IllegalArgumentException("'after' must be the 'next' of an earlier page");
         }
-        return after == null ? new byte[0] : HexFormat.of().parseHex(after);
+        return after == null ? null : HexFormat.of().parseHex(after);
     }
 
     private static Merged merge(List<RefusalPage> pages, int limit, Set<String> missing) {
-        NavigableMap<byte[], Entry> merged = new TreeMap<>(KEY_ORDER);
-        pages.stream()
-                .flatMap(page -> page.entries().stream())
-                .forEach(entry -> merged.merge(
-                        entry.key(), entry, (a, b) -> new Entry(a.key(), Refusal.newer(a.refusal(), b.refusal()))));
-        // Past the end of a page that was cut short, that node's events would be passed over.
+        NavigableMap<byte[], Listed> merged = new TreeMap<>(RefusalKeys.ORDER);
+        for (int log = 0; log < pages.size(); log++) {
+            for (Entry entry : pages.get(log).entries()) {
+                merged.merge(entry.key(), new Listed(log, entry.key(), entry.refusal()), Listed::then);
+            }
+        }
+        // Past the end of a page that was cut short, that log's events would be passed over.
         Optional<byte[]> completeTo =
-                pages.stream().flatMap(page -> Stream.ofNullable(page.readTo())).min(KEY_ORDER);
-        Map<byte[], Entry> complete = completeTo.isEmpty() ? merged : merged.headMap(completeTo.get(), true);
-        List<Entry> open = complete.values().stream()
+                pages.stream().flatMap(page -> Stream.ofNullable(page.readTo())).min(RefusalKeys.ORDER);
+        Map<byte[], Listed> complete = completeTo.isEmpty() ? merged : merged.headMap(completeTo.get(), true);
+        List<Listed> open = complete.values().stream()
                 .filter(entry -> !entry.refusal().isSettled())
                 .toList();
         Optional<byte[]> next =
                 open.size() > limit ? Optional.of(open.get(limit - 1).key()) : completeTo;
         return new Merged(
-                open.stream().limit(limit).map(Entry::refusal).toList(),
+                open.stream().limit(limit).toList(),
                 next.map(HexFormat.of()::formatHex).orElse(null),
                 pages.stream().mapToLong(RefusalPage::dropped).sum(),
-                missing.stream().sorted().toList());
+                List.copyOf(missing));
     }
 }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.switchyard.client.api.LateEvents;
 import dev.switchyard.client.api.RefusedEvents;
+import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
