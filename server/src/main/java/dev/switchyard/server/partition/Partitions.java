@@ -3,6 +3,7 @@ package dev.switchyard.server.partition;
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.control.balance.FollowersOnly;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.partition.Cadence;
@@ -375,7 +376,8 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
                         stores.stream().map(IdentityCounts::holdings).toList(),
                         stores.stream().map(IdentityCounts::use).toList(),
                         stores.stream().mapToLong(IdentityCounts::stored).sum(),
-                        shared.longMemory.inheritedThroughS()),
+                        shared.longMemory.inheritedThroughS(),
+                        FollowersOnly.nodes(shared.link.placement()).contains(shared.name)),
                 rememberS,
                 disk.low() ? 0 : disk.freeBytes() - disk.reserveBytes());
         shared.longMemory.allow(new Allowance(rememberS, heardS, room.share()));

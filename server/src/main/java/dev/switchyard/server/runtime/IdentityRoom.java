@@ -49,8 +49,14 @@ public final class IdentityRoom {
      * What the node's replicas hold.
      *
      * @param inheritedThroughS the latest time of any event that an earlier cluster may have counted
+     * @param followsOnly whether control will have it lead no log, once it is short of memory
      */
-    public record Held(List<Holdings> stores, List<MemoryUse> uses, long identities, long inheritedThroughS) {}
+    public record Held(
+            List<Holdings> stores,
+            List<MemoryUse> uses,
+            long identities,
+            long inheritedThroughS,
+            boolean followsOnly) {}
 
     private final Machine machine;
     private final LongSupplier nowMs;
@@ -110,8 +116,11 @@ public final class IdentityRoom {
     /** @param freeDiskBytes how many more the disk takes before events are refused */
     public void look(Held held, long rememberS, long freeDiskBytes) {
         int replicas = held.stores.size();
-        limit = limitWith(replicas);
-        long memoryBytes = (long) (limit * leastBitsEach(replicas) / Byte.SIZE);
+        long memoryBytes = (long) (limitWith(replicas) * leastBitsEach(replicas) / Byte.SIZE);
+        // It could hold more, but it must still be able to stand in for a leader.
+        limit = held.followsOnly
+                ? limitWith(REPLICAS_PER_LEADER - 1) * REPLICAS_PER_LEADER / (REPLICAS_PER_LEADER - 1)
+                : limitWith(replicas);
         share = share.next(memoryBytes, limit, held.uses);
         weighMemory(held.identities, replicas);
         var room = new RoomForecast.Room(limit, freeDiskBytes / machine.nodes);

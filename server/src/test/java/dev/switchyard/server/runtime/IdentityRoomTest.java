@@ -40,7 +40,7 @@ class IdentityRoomTest {
     void aNodeTakesReplicasOnlyWhileOneMoreWouldFit(long identities, int replicas, Memory expected) {
         IdentityRoom room = new IdentityRoom(new Machine(8750, 0, 12, 1), () -> 0);
         assertThat(room.limit()).isEqualTo(1000);
-        room.look(new Held(Collections.nCopies(replicas, Holdings.NONE), List.of(), identities, 0), DAY_S, GIB);
+        room.look(new Held(Collections.nCopies(replicas, Holdings.NONE), List.of(), identities, 0, false), DAY_S, GIB);
         assertThat(room.state()).isEqualTo(expected);
     }
 
@@ -57,13 +57,25 @@ class IdentityRoomTest {
                 .toList();
         List<Holdings> stores = Collections.nCopies(3, store(200_000 / 3, 1440, 200_000 / 3));
 
-        room.look(new Held(stores, uses, 3 * eachLog, 0), DAY_S, 100 * GIB);
+        room.look(new Held(stores, uses, 3 * eachLog, 0, false), DAY_S, 100 * GIB);
 
         assertThat(room.remembered().shortage()).isNull();
         MemoryShare share = room.share();
         assertThat(share.leaderBits()).isGreaterThan(leastBits);
         double filterBytes = (led * share.leaderBits() + (3 - led) * share.followerBits()) * eachLog / Byte.SIZE;
         assertThat((filterBytes + 3 * tableBytes) / machine.spareBytes()).isBetween(0.99, 1.0001);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, false, FULL", "2, false, TIGHT", "3, true, TIGHT"})
+    void fourNodesHaveRoomForAFifthMoreThanThree(int logs, boolean followsOnly, Memory expected) {
+        IdentityRoom room = room(1);
+        long eachLog = room.limit() / 3 * 6 / 5;
+        room.look(
+                new Held(Collections.nCopies(logs, Holdings.NONE), List.of(), logs * eachLog, 0, followsOnly),
+                DAY_S,
+                GIB);
+        assertThat(room.state()).isEqualTo(expected);
     }
 
     @Test
@@ -102,7 +114,7 @@ class IdentityRoomTest {
     @Test
     void aNodeThatRefusesEventsSaysSoThoughItsRateHasFallenToNothing() {
         IdentityRoom room = room(1);
-        room.look(new Held(List.of(), List.of(), room.limit() + 1, 0), DAY_S, GIB);
+        room.look(new Held(List.of(), List.of(), room.limit() + 1, 0, false), DAY_S, GIB);
         assertThat(room.remembered().shortage()).isEqualTo(new Shortage(0, false));
         assertThat(shortage(Holdings.NONE, DAY_S, 0)).isEqualTo(new Shortage(0, true));
     }
@@ -140,7 +152,7 @@ class IdentityRoomTest {
     }
 
     private static Held withTwoIdleLogs(Holdings store) {
-        return new Held(List.of(store, Holdings.NONE, Holdings.NONE), List.of(), 0, 0);
+        return new Held(List.of(store, Holdings.NONE, Holdings.NONE), List.of(), 0, 0, false);
     }
 
     private static long keepableS(Holdings store) {

@@ -17,7 +17,7 @@ record Filter(int slices, int wordsEach) {
     static final int PAIR_BYTES = 2 * Long.BYTES;
 
     /** With fewer, crowded places would match everything. See {@code journal/identities-for-a-day.md}. */
-    private static final double PLACES_EACH = 1.09;
+    private static final double PLACES_EACH = 1.11;
 
     static Filter of(long entries, int slices) {
         return new Filter(slices, 2 + (int) (entries * PLACES_EACH / slices / Long.SIZE));

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -113,6 +114,10 @@ public final class LeaderBalancer {
                     .sorted(Comparator.comparingInt(node -> -leaders.count(node)))
                     .forEach(node -> give(node, step, () -> evening(node)));
         }
+        if (roundDue && !failingOver && leaders.nodes().stream().anyMatch(node -> census.shortOfMemory(node, nowMs))) {
+            Set<String> crowded = FollowersOnly.nodes(roster.placement());
+            crowded.stream().sorted().forEach(node -> give(node, 1, () -> freeingMemory(node, crowded)));
+        }
         planned.forEach(handover -> history.handed(handover.from(), handover.to(), nowMs));
         return errands;
     }
@@ -206,6 +211,16 @@ public final class LeaderBalancer {
             return isReady(node);
         }
         return leadsFarMore(from, node) ? canLead(node) : isReady(node) && !history.isNewToLeading(from, nowMs);
+    }
+
+    private List<Handover> freeingMemory(String from, Set<String> crowded) {
+        return leaders.chain(
+                from,
+                node -> leaders.count(node) == 0,
+                (node, work) -> isReady(node)
+                        && !isSpared(node)
+                        && !crowded.contains(node)
+                        && workload.cpuWith(node, work) <= BUSY_CPU - NOISE_CPU);
     }
 
     /** After a fault that slowed every node, all of them rest, for minutes. The one with the most logs cannot wait for that. */

@@ -1,10 +1,10 @@
 package dev.switchyard.core.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.control.Command.SetRetention;
 import dev.switchyard.core.control.Config;
+import dev.switchyard.core.control.balance.FollowersOnly;
 import dev.switchyard.core.control.cluster.Heartbeat.Memory;
 import dev.switchyard.core.control.cluster.Heartbeat.Remembered;
 import dev.switchyard.core.control.cluster.Heartbeat.Shortage;
@@ -68,16 +68,23 @@ class RememberTest {
         }
     }
 
-    /** Expected to fail: see the README's known issues. The test above, with five nodes, is its control. */
+    /** {@code IdentityRoomTest} shows that such a node has as much room as one that holds two logs and leads one. */
     @Test
-    void aFourthNodeMakesRoomOnThreeThatAreFull() {
-        Rig grown = new Rig(Rig.members(3, 0), 3);
-        Rig.members(4, 0).forEach(member -> grown.nodes.put(member.name(), member));
-        runWithRoomFor(grown, 2, 700);
+    void withAFourthNodeBesideThreeThatAreFullTheOneThatKeepsEveryLogLeadsNone() {
+        for (int delayS = 0; delayS < 10; delayS++) {
+            Rig grown = new Rig(Rig.members(3, 0), 3);
+            grown.run(delayS);
+            assertThat(FollowersOnly.nodes(grown.state.roster().placement())).isEmpty();
+            Rig.members(4, 0).forEach(member -> grown.nodes.put(member.name(), member));
+            runWithRoomFor(grown, 2, 300);
 
-        assertThatThrownBy(() -> assertThat(grown.leader.fullNodes(grown.nowMs)).isEmpty())
-                .isInstanceOf(AssertionError.class);
-        assertThat(grown.heldBy("n3")).anyMatch(GroupId::isPartition);
+            assertThat(FollowersOnly.nodes(grown.state.roster().placement()))
+                    .singleElement()
+                    .satisfies(node -> assertThat(grown.ledBy(node)).noneMatch(GroupId::isPartition));
+            grown.handovers.clear();
+            runWithRoomFor(grown, 2, 300);
+            assertThat(grown.handovers).isEmpty();
+        }
     }
 
     private static void runWithRoomFor(Rig rig, int logsThatFit, int seconds) {
