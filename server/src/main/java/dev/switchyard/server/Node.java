@@ -137,7 +137,6 @@ public final class Node implements AutoCloseable {
                 warmUp.isRunning(),
                 budget.limitsReached(),
                 failures.report(),
-                List.of(),
                 workers.unrecordedLateUses(),
                 tls == null ? null : tls.expires());
         ControlPlane control =

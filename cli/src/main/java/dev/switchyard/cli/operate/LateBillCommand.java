@@ -19,7 +19,7 @@ import picocli.CommandLine.Option;
             "It exits 0 only if none is left unbilled. An event that may have counted stays listed."
         })
 final class LateBillCommand extends ClusterCommand {
-    /** A node walks over the billed events too when it reads its list. */
+    /** A leader may have to index its list first, and walks over the billed events too. */
     static final Duration LIST_TIMEOUT = Duration.ofSeconds(30);
 
     private static final int ATTEMPTS = 5;
@@ -60,7 +60,7 @@ final class LateBillCommand extends ClusterCommand {
         return Failure.UNKNOWN;
     }
 
-    /** A late event is refused only once two nodes have it. */
+    /** A log that does not answer has all its nodes named, and an earlier release kept each late event on two. */
     static boolean mayLackSome(List<String> missingNodes) {
         return missingNodes.size() > 1;
     }

@@ -21,9 +21,12 @@ abstract class RefusalListCommand extends ClusterCommand {
 
     JsonNode fetch(String path) {
         return connect()
-                .get(path + "?limit=" + limit
-                        + (tenant == null ? "" : "&tenant=" + ClusterApi.escape(tenant))
-                        + (after == null ? "" : "&after=" + ClusterApi.escape(after)));
+                .getOnce(
+                        path + "?limit=" + limit
+                                + (tenant == null ? "" : "&tenant=" + ClusterApi.escape(tenant))
+                                + (after == null ? "" : "&after=" + ClusterApi.escape(after)),
+                        LateBillCommand.LIST_TIMEOUT,
+                        JsonNode.class);
     }
 
     void noteWhatIsLeftOut(@Nullable String next, long dropped, List<String> missingNodes) {

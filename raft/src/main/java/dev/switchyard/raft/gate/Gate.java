@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class Gate {
     private final ReplicaId self;
     private boolean open;
-    private boolean proven;
     private boolean declaredCurrent;
     private long floorTerm;
     private Position floor = Position.START;
@@ -111,7 +110,6 @@ public final class Gate {
     synchronized void openOnProof(long term) {
         if (!open) {
             floorTerm = term;
-            proven = true;
             openForNewcomer();
         }
     }
@@ -140,10 +138,6 @@ public final class Gate {
 
     synchronized boolean isDeclaredCurrent() {
         return declaredCurrent;
-    }
-
-    public synchronized boolean isProven() {
-        return proven;
     }
 
     public synchronized boolean isCaughtUp() {

@@ -215,11 +215,6 @@ public final class RatisHost implements ReplicaHost {
         }
     }
 
-    /** Whether a peer has borne out that the last process under this node's name ran in this boot, and on this disk. */
-    public boolean isDiskProven() {
-        return replicas.values().stream().anyMatch(replica -> replica.gate().isProven());
-    }
-
     /** Whether no node that shares a group with this one has been heard for longer than a stall lasts. */
     public boolean isCutOff() {
         return context.hearing().isCutOff() && !replicas.isEmpty();

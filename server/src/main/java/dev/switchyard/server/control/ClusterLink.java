@@ -51,9 +51,6 @@ public interface ClusterLink {
     /** Every node, those that are down included. */
     List<Member> members();
 
-    /** The members that are meant to keep data, in the order of their names. */
-    List<Member> keepers();
-
     /** Where each group's replicas should be, by node name. */
     Map<GroupId, List<String>> placement();
 

@@ -243,11 +243,6 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     }
 
     @Override
-    public List<Member> keepers() {
-        return copy.get().roster().keepers();
-    }
-
-    @Override
     public Map<GroupId, List<String>> placement() {
         return Collections.unmodifiableMap(copy.get().roster().placement());
     }

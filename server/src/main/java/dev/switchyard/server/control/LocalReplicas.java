@@ -82,7 +82,6 @@ final class LocalReplicas {
                 now.warmingUp(),
                 now.limitsReached(),
                 now.failures(),
-                now.awaitsRefusalsOf(),
                 now.lateUses(),
                 clock.witnessedMs(),
                 clock.isSynchronized(),

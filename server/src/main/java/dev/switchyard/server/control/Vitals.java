@@ -15,6 +15,5 @@ public record Vitals(
         boolean warmingUp,
         List<String> limitsReached,
         List<String> failures,
-        List<String> awaitsRefusalsOf,
         Map<String, String> lateUses,
         @Nullable Instant certificateExpires) {}

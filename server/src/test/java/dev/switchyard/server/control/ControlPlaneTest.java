@@ -275,7 +275,6 @@ class ControlPlaneTest {
                         false,
                         List.of(),
                         List.of(),
-                        List.of(),
                         Map.of(),
                         null));
         plane.start(new Host());

@@ -19,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * @param warmingUp whether it is still compiling the code that a partition's leader runs
  * @param limitsReached the accounts of its memory budget that have been full of late, and who paid
  * @param failures what it has long been retrying in vain, each as words that can follow its name
- * @param awaitsRefusalsOf the members whose lists of refused events it has yet to copy its share from
  * @param lateUses by build, the errors of those that have used an event too late, until control has recorded them
  * @param witnessedMs the time by its {@link TimeWitness}; null if that cannot tell
  * @param clockSynchronized whether its kernel says so of its wall clock; it is asked only while there is no witness
@@ -39,7 +38,6 @@ public record Heartbeat(
         boolean warmingUp,
         List<String> limitsReached,
         List<String> failures,
-        List<String> awaitsRefusalsOf,
         Map<String, String> lateUses,
         @Nullable Long witnessedMs,
         boolean clockSynchronized,
@@ -140,7 +138,6 @@ public record Heartbeat(
                 Remembered.ALL,
                 Strain.IDLE,
                 false,
-                List.of(),
                 List.of(),
                 List.of(),
                 Map.of(),

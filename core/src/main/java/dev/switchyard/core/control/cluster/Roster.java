@@ -57,18 +57,6 @@ public record Roster(
                 .toList();
     }
 
-    /** The members that hold replicas, but for those that are draining if three others do. */
-    public List<Member> keepers() {
-        List<Member> holding = members(placement.values().stream()
-                .flatMap(List::stream)
-                .distinct()
-                .sorted()
-                .toList());
-        List<Member> staying =
-                holding.stream().filter(member -> !draining(member.name())).toList();
-        return staying.size() >= Placement.REPLICAS ? staying : holding;
-    }
-
     public List<String> nodesOf(GroupId group) {
         return placement.getOrDefault(group, List.of());
     }

@@ -76,7 +76,6 @@ public record StatusReport(
         boolean replicasCaughtUp = degraded == null
                 && timeline.timeS() > 0
                 && groups.stream().allMatch(group -> caughtUp(group, room, askedMs));
-        List<String> copying = replicasCaughtUp ? copyingRefusals() : List.of();
         List<Status.Node> nodes = nodes(groups);
         long certainSinceS = latestOfNodes(Heartbeat.Remembered::certainSinceS);
         HoldReport holds =
@@ -89,10 +88,10 @@ public record StatusReport(
                 Words.time(timeline.timeS()),
                 timeline.routing().newestNumber(),
                 config.revision(),
-                replicasCaughtUp && copying.isEmpty(),
+                replicasCaughtUp,
                 degraded == null && ledger == null ? "the ledger does not answer, so lag is missing" : degraded,
                 clockTrouble != null && clockTrouble.stopped() ? clockTrouble.message() : null,
-                warnings(nodes, groups, copying),
+                warnings(nodes, groups),
                 charter.settings(),
                 config.retention(),
                 Words.time(Math.max(firstTickS(), latestOfNodes(Heartbeat.Remembered::sinceS))),
@@ -136,7 +135,7 @@ public record StatusReport(
         return census.allUp(nowMs).stream().map(NodeReports.Heard::beat).toList();
     }
 
-    private List<String> warnings(List<Status.Node> nodes, List<Status.Group> groups, List<String> copying) {
+    private List<String> warnings(List<Status.Node> nodes, List<Status.Group> groups) {
         List<String> warnings = new ArrayList<>();
         if (clockTrouble != null) {
             warnings.add(clockTrouble.message());
@@ -169,22 +168,7 @@ public record StatusReport(
             warnings.add(noRoom(homeless));
         }
         warnings.addAll(census.invitations().warnings());
-        if (!copying.isEmpty()) {
-            warnings.add(
-                    "Refused events are still being copied to " + String.join(", ", copying)
-                            + ". Until that ends, stop no other node. If it lasts, their logs name the node that they cannot reach.");
-        }
         return warnings;
-    }
-
-    /** A member that is down has nothing to give, and is asked again when it returns. */
-    private List<String> copyingRefusals() {
-        return census.allUp(nowMs).stream()
-                .map(NodeReports.Heard::beat)
-                .filter(beat -> beat.awaitsRefusalsOf().stream().anyMatch(peer -> census.up(peer, nowMs) != null))
-                .map(beat -> beat.member().name())
-                .sorted()
-                .toList();
     }
 
     private static String noRoom(List<Status.Group> groups) {

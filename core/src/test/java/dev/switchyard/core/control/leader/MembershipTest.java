@@ -118,19 +118,6 @@ class MembershipTest {
     }
 
     @Test
-    void theClusterHasNotCaughtUpWhileANodeLacksTheRefusalsOfOneThatIsUp() {
-        Rig rig = new Rig(Rig.members(4, 0), 3);
-        rig.awaitsRefusalsOf.put("n0", List.of("n1"));
-        rig.run(5);
-        assertThat(rig.status().caughtUp()).isFalse();
-        assertThat(rig.status().warnings()).singleElement().asString().contains("copied to n0");
-
-        rig.down.add("n1");
-        rig.runUntil(() -> rig.status().caughtUp());
-        assertThat(rig.state.roster().keepers()).extracting(Member::name).containsExactly("n0", "n2", "n3");
-    }
-
-    @Test
     void aNewNodeThatNobodyCanCallHoldsUpNoRepair() {
         Rig rig = new Rig(Rig.members(4, 0), 4);
         rig.deaf.add("n4");

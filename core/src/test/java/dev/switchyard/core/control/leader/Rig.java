@@ -77,7 +77,6 @@ final class Rig {
     final Set<String> deaf = new HashSet<>();
 
     final Set<String> warmingUp = new HashSet<>();
-    final Map<String, List<String>> awaitsRefusalsOf = new HashMap<>();
     final Map<String, Map<String, String>> lateUses = new HashMap<>();
     final Map<String, List<String>> failures = new HashMap<>();
     final Set<String> behindInLedger = new HashSet<>();
@@ -299,7 +298,6 @@ final class Rig {
                                 warmingUp.contains(name),
                                 List.of(),
                                 failures.getOrDefault(name, List.of()),
-                                awaitsRefusalsOf.getOrDefault(name, List.of()),
                                 lateUses.getOrDefault(name, Map.of()),
                                 witness.timeMs(nowMs),
                                 !unsynchronized.contains(name),

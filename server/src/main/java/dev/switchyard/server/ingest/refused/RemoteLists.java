@@ -8,7 +8,9 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.routing.IngestProtocol;
+import dev.switchyard.transport.Failures;
 import dev.switchyard.transport.GroupCaller;
+import dev.switchyard.transport.RpcException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,14 +19,25 @@ import java.util.function.UnaryOperator;
 
 /** The calls to a log's {@link ListService}. */
 record RemoteLists(GroupCaller caller) {
-    /** Enough for an election, or to index a full list. */
+    /** Enough for an election. */
     static final Duration PATIENCE = Duration.ofSeconds(8);
+
+    /** A busy leader can take longer than that to index a full list, and goes on with it meanwhile. */
+    private static final int PAGE_ATTEMPTS = 3;
 
     /** With the largest record on top, a run is still within what a leader takes. */
     private static final int RUN_BYTES = EventFormat.MAX_RUN_BYTES / 2;
 
     CompletableFuture<RefusalPage> page(int log, RefusalQuery query) {
-        return call(log, IngestProtocol.LIST_REFUSALS, query::write).thenApply(RefusalPage::decode);
+        return page(log, query, PAGE_ATTEMPTS).thenApply(RefusalPage::decode);
+    }
+
+    private CompletableFuture<Bytes> page(int log, RefusalQuery query, int attempts) {
+        return call(log, IngestProtocol.LIST_REFUSALS, query::write)
+                .exceptionallyCompose(
+                        failure -> attempts > 1 && Failures.of(failure).kind() == RpcException.Kind.NO_REPLY
+                                ? page(log, query, attempts - 1)
+                                : CompletableFuture.failedFuture(failure));
     }
 
     /** Completes once they are committed. */
