@@ -1,5 +1,7 @@
 # How a refused event outlives the node that refused it
 
+Release 0.5 [keeps them in the input logs](refusals-in-the-log.md) after all.
+
 **Problem.** A late event was kept only by its partition's leader, so losing that disk lost the only record of usage that
 could still be billed. Invalid events were only counted: a shipper that drops replies left nothing to look at.
 
