@@ -29,6 +29,7 @@ Three nodes with one quiet core each. One tenant sends 150,000 events a second, 
 | --- | --- | --- | --- | --- |
 | Before | 3.8 | 87.4 | 30,725 | 0.09 s, 7.08 s |
 | After | 3.6 | 4.4 | 149,925 | 0.07 s, 0.09 s |
+| After, with the new scanner and admission control | 3.8 | 4.4 | 149,950 | 0.05 s, 0.09 s |
 
 The figure before includes the work on requests that then got no verdict. The events were small, and large ones were not timed.
 
