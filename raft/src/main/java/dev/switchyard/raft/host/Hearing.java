@@ -19,6 +19,8 @@ final class Hearing {
     private static final int LONGEST_STALL_MS = 5_000;
     /** The next stall may be this many times the worst that it has seen lately. */
     private static final int MARGIN = 3;
+    /** A real fault waits for the margin too. */
+    private static final int MOST_MARGIN_MS = 1_000;
 
     private final LongSupplier clockMs;
     private final RecentMax stalls = new RecentMax();
@@ -72,7 +74,8 @@ final class Hearing {
 
     /** How much longer than usual a healthy node may be silent, as things are. */
     synchronized long slackMs() {
-        return MARGIN * stalls.get(clockMs.getAsLong());
+        long worstMs = stalls.get(clockMs.getAsLong());
+        return Math.min(MARGIN * worstMs, worstMs + MOST_MARGIN_MS);
     }
 
     /** How long it has run and heard others without a break, up to now. */
