@@ -1,0 +1,10 @@
+# The limits on a node's heap add up to all of it
+
+Found by reading, by a model. **Not reproduced, and not fixed.**
+
+**The lead.** `MemoryBudget` shares out half of the heap. A dozen other queues and caches size themselves from `maxMemory()`. With 1 GiB, all limits together are about the whole heap. With 10 GB most have reached a cap, and the sum is about three quarters.
+
+**Tried.** With `-Xmx1g`: `bench --rate 0 --connections 512 --batch 2000 --early 10 --stray 5 --late 20 --tenants 1000000 --meters 8 --reads 200 --ramp guarded --kill`.
+Every total was exact, no node needed a full collection, and the most that a marking or a mixed collection left was 730 MB.
+
+**Why it is left.** The rest would take an audit, a restatement and a flood of long names during such a load. Smaller shares would slow each of those when it runs alone. A node that does run out exits, and its replicas take over.
