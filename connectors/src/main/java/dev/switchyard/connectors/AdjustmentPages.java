@@ -16,20 +16,15 @@ public final class AdjustmentPages {
 
     private AdjustmentPages() {}
 
-    /** Waits until every event that was backfilled before this call is in the adjustments. Returns whether it is. A null tenant means all. */
-    public static boolean awaitBackfills(ClusterApi api, @Nullable String tenant, Duration wait) {
-        long deadlineNs = System.nanoTime() + Math.max(wait.toNanos(), LEAST_PATIENCE.toNanos());
-        while (api.logsBehindWithBackfills(tenant) > 0) {
+    /** Waits until every event that was backfilled before this call is in the adjustments.  Returns whether it is. */
+    public static boolean awaitBackfills(ClusterApi api) {
+        long deadlineNs = System.nanoTime() + LEAST_PATIENCE.toNanos();
+        while (api.logsBehindWithBackfills(null) > 0) {
             if (System.nanoTime() - deadlineNs >= 0) {
                 return false;
             }
         }
         return true;
-    }
-
-    /** Hands over all that follow a position and were made before this call. A null tenant means all. */
-    public static void read(ClusterApi api, long after, @Nullable String tenant, Consumer<Adjustments> consumer) {
-        read(api, after, Long.MAX_VALUE, tenant, consumer);
     }
 
     /** Likewise, up to a position. */

@@ -100,7 +100,7 @@ final class PostgresSink {
 
             for (ClusterFacts now = first; now.clusterId().equals(extent.clusterId()); now = ClusterFacts.of(api)) {
                 changes += copier.copyWindows(now.logTime(), follow ? LONG_POLL : Duration.ZERO);
-                boolean lacksBackfills = !follow && !AdjustmentPages.awaitBackfills(api, null, Duration.ZERO);
+                boolean lacksBackfills = !follow && !AdjustmentPages.awaitBackfills(api);
                 History before = extent.history();
                 extent = extent();
                 if (!extent.clusterId().equals(now.clusterId())

@@ -69,6 +69,7 @@ final class Takeover {
             AdjustmentPages.read(
                     api,
                     0,
+                    Long.MAX_VALUE,
                     null,
                     page -> keepAdjustments(
                             page.next(),

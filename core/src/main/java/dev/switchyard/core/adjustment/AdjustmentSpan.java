@@ -26,7 +26,7 @@ public record AdjustmentSpan(
         Window first,
         long untilS,
         Selection rows,
-        long afterPosition,
+
         long throughPosition,
         @Nullable Place after) {
     public record Place(int bucket, Window window, long position) {}
@@ -49,7 +49,7 @@ public record AdjustmentSpan(
     }
 
     public static AdjustmentSpan of(WindowRun run, Selection rows, long throughPosition) {
-        return new AdjustmentSpan(run.window(0), run.toS(), rows, 0, throughPosition, null);
+        return new AdjustmentSpan(run.window(0), run.toS(), rows, throughPosition, null);
     }
 
     /** What is left after one of its pages; null if nothing is. */
@@ -59,7 +59,7 @@ public record AdjustmentSpan(
         }
         AdjustmentBlock last = page.blocks.get(page.blocks.size() - 1);
         Place place = new Place(last.bucket(), last.window(), last.lastPosition());
-        return new AdjustmentSpan(first, untilS, rows, afterPosition, page.throughPosition, place);
+        return new AdjustmentSpan(first, untilS, rows, page.throughPosition, place);
     }
 
     private IntStream buckets() {
@@ -77,7 +77,7 @@ public record AdjustmentSpan(
         BooleanSupplier hasRoom = () -> bytes[0] < AdjustmentView.PAGE_BYTES;
         Predicate<AdjustmentBlock> gather = block -> {
             AdjustmentBlock wanted = tenant == null ? block : block.narrowedTo(tenant);
-            if (block.position() > afterPosition && !wanted.rows().isEmpty()) {
+            if (!wanted.rows().isEmpty()) {
                 found.add(wanted);
                 bytes[0] += wanted.bytes();
             }

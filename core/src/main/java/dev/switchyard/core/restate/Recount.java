@@ -166,7 +166,8 @@ final class Recount {
 
     /** Throws {@link RestateHost.TooLarge} if the piece does not fit. */
     Found differences(Piece piece, Cut cut) {
-        Map<Window, List<AdjustmentBlock>> earlier = adjustmentsOf(piece, 0, cut.newest());
+        Map<Window, List<AdjustmentBlock>> earlier =
+                fetch(sizesS, piece, cut.newest()).stream().collect(Collectors.groupingBy(AdjustmentBlock::window));
         WindowTables again = computeAgain(piece, cut);
         Found found = new Found(new ArrayList<>(), new TreeSet<>(), new HashMap<>());
         long bytes = 0;
@@ -218,7 +219,7 @@ final class Recount {
                 .filter(sizeS -> sizeS < window.sizeS())
                 .limit(1)
                 .toList();
-        return fetch(smallerS, new Piece(window, piece.buckets, piece.rows), 0, throughPosition);
+        return fetch(smallerS, new Piece(window, piece.buckets, piece.rows), throughPosition);
     }
 
     /**
@@ -307,19 +308,13 @@ final class Recount {
                 piece.rows);
     }
 
-    Map<Window, List<AdjustmentBlock>> adjustmentsOf(Piece piece, long afterPosition, long throughPosition) {
-        return fetch(sizesS, piece, afterPosition, throughPosition).stream()
-                .collect(Collectors.groupingBy(AdjustmentBlock::window));
-    }
-
-    private List<AdjustmentBlock> fetch(List<Long> ofSizesS, Piece piece, long afterPosition, long throughPosition) {
+    private List<AdjustmentBlock> fetch(List<Long> ofSizesS, Piece piece, long throughPosition) {
         List<AdjustmentBlock> found = new ArrayList<>();
         for (long sizeS : ofSizesS) {
             AdjustmentSpan left = new AdjustmentSpan(
                     new Window(sizeS, piece.span.startS()),
                     piece.span.endS(),
                     new Selection(null, piece.buckets),
-                    afterPosition,
                     throughPosition,
                     null);
             for (long bytes = 0; left != null; ) {

@@ -97,7 +97,8 @@ final class OlderEntries {
         if (revisions.orders.all().stream()
                 .noneMatch(order -> order.tornAfter() != null && order.target().equals(span))) {
             long whole = revisions.unfinished().wholeThrough(adjustments.view().newest());
-            revisions.orders.add(new OlderLists.Span(span.fromS(), span.untilS(), whole).order());
+            revisions.orders.add(
+                    lists.withTornCells(new OlderLists.Span(span.fromS(), span.untilS(), whole).order(), whole));
         }
     }
 

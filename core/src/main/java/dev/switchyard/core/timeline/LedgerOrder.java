@@ -157,8 +157,7 @@ public record LedgerOrder(
 
     /** Of a replacement: whether the window had sealed before its hold, and so keeps its rows. */
     public boolean foundSealed(Window window, Routing routing, Settings settings) {
-        return routing.at(window.startS()).owners().keySet().stream()
-                .allMatch(owner -> sealedS.getOrDefault(owner, 0L) >= settings.sealsAtS(window));
+        return routing.allOwnersLetSeal(window, sealedS, settings);
     }
 
     /** What follows this hold. */

@@ -5,6 +5,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -101,6 +102,12 @@ public record Routing(List<Epoch> epochs) {
                         && order.kind() == LedgerOrder.Kind.WAIVE
                         && order.version().equals(guard.candidate()));
         return waived ? null : guard;
+    }
+
+    /** @param sealedS by version, the tick through which it lets its windows seal */
+    public boolean allOwnersLetSeal(Window window, Map<String, Long> sealedS, Settings settings) {
+        return at(window.startS()).owners().keySet().stream()
+                .allMatch(owner -> sealedS.getOrDefault(owner, 0L) >= settings.sealsAtS(window));
     }
 
     /** The buckets whose events a lane computes in one smallest window: for it, or for a larger window around it. */

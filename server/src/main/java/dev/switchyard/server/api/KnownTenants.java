@@ -103,7 +103,7 @@ record KnownTenants(LedgerClient ledger, Settings settings, LongSupplier logTime
         long sizeS = settings.smallestS();
         long untilS = Window.containing(sizeS, logTimeS.getAsLong()).endS();
         return ledger.adjustmentsOf(
-                        new AdjustmentSpan(new Window(sizeS, 0), untilS, Selection.of(tenant), 0, Long.MAX_VALUE, null))
+                        new AdjustmentSpan(new Window(sizeS, 0), untilS, Selection.of(tenant), Long.MAX_VALUE, null))
                 .thenApply(page -> !page.blocks().isEmpty());
     }
 }

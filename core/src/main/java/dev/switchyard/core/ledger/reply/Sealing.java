@@ -78,7 +78,6 @@ public record Sealing(
 
     /** Whether all of the window's owners let it seal. */
     public static boolean covers(Map<String, Long> sealedS, Window window, Routing routing, Settings settings) {
-        return routing.at(window.startS()).owners().keySet().stream()
-                .allMatch(owner -> sealedS.getOrDefault(owner, 0L) >= settings.sealsAtS(window));
+        return routing.allOwnersLetSeal(window, sealedS, settings);
     }
 }
