@@ -94,7 +94,7 @@ final class Reconciler {
         long leastS =
                 Math.max(1, node.limits().smallestWindows() * node.settings().smallestS() / largestS) * largestS;
         for (Recount recount : recounts) {
-            new Pieces(recount, cut, (blocks, doneUntilS) -> {
+            new RecountInPieces(recount, cut, (blocks, doneUntilS) -> {
                         differences.accept(blocks, doneUntilS);
                         blocks.forEach(this::note);
                     })

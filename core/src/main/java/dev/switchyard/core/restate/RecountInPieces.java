@@ -19,7 +19,7 @@ import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
 
 /** Divides a {@link Recount} into pieces that fit in memory, oldest first: by time, then by bucket, then by row. */
-final class Pieces {
+final class RecountInPieces {
 
     private final Recount recount;
     private final Cut cut;
@@ -27,14 +27,14 @@ final class Pieces {
     private final ObjLongConsumer<List<AdjustmentBlock>> differences;
 
     /** @param differences gets each piece's, even if it has none, and the time up to which all are done */
-    Pieces(Recount recount, Cut cut, ObjLongConsumer<List<AdjustmentBlock>> differences) {
+    RecountInPieces(Recount recount, Cut cut, ObjLongConsumer<List<AdjustmentBlock>> differences) {
         this.recount = recount;
         this.cut = cut;
         this.differences = differences;
     }
 
     /**
-     * Each piece reads the log again, so pieces double in length for as long as they fit.
+     * Each piece reads the log again, so pieces grow eightfold for as long as they fit.
      *
      * @param leastS the length of the shortest, which is some whole largest windows
      */
@@ -58,7 +58,7 @@ final class Pieces {
                 continue;
             }
             fromS = untilS;
-            lengthS = shares.size() > 1 ? leastS : Math.min(mostS, 2 * lengthS);
+            lengthS = shares.size() > 1 ? leastS : Math.min(mostS, 8 * lengthS);
         }
     }
 
