@@ -1,53 +1,77 @@
 # Revisions: one model for every correction
 
-**A design, not built yet.** Nothing of it has been measured. The simulator's [check of invoices](simulated-invoices.md) is its test.
+**Built for all that happens after a window has sealed.** Recomputing unsealed rows and reading restored windows are as they were. [What is next](#what-is-next) says why.
 
-**The problem.** Nothing records which code speaks for a window. Backfilling, mending, restating, restoring and reading each work it out
-again from the epochs, and about a third of `bugs/` is where two of them disagreed. The checker has the same trouble: `check/Recipes` can
-only name a *set* of builds that may have billed a backfill.
+**The problem.** Nothing recorded which code speaks for a window. Backfilling, mending, restating, restoring and reading each worked it out
+again, and about a third of `bugs/` is where two of them disagreed. A restatement counted piece by piece, so the ledger kept lists of runs, spans, unfinished spans,
+stale backfills, failed mends, lost corrections and four kinds of restaters. Ten kinds of message hid in a log's number. `usage` weighed those lists in one way, and `export` and the sink in others.
 
-## The model
+## The model, in `core/revision`
 
-A **cell** is one window and one bucket. The ledger's root knows two things of each.
+A **cell** is one tenant's rows in one window. `Cells` is a set of them, with union, intersection and difference. The ledger's root keeps three lists over such sets.
 
-- Its **head**: `(number, recipe, inputs, base)`, and rows. `rows = recipe(events through inputs) + base`, always.
-- Its **wanted** recipe. An *order* `(id, span, buckets, recipe)` sets it, and the newest order in the ledger's log wins.
+| List | Says | Comes from | Ends by |
+| --- | --- | --- | --- |
+| `Head` | This build speaks for these cells, in place of their owner | A restatement | A later head |
+| `Order` | These cells are not as wanted, so invoices wait | A recompute, for its windows' backfills. A restatement, as it finds differences. | A swap, or abandoning |
+| `Flaw` | These cells may be wrong, and nothing is under way | An abandoned recompute's backfills, a late addition, a backup that lacked backfills | A swap, unless it came with a backup |
 
-A **recipe** names immutable builds: one, or a guard's base for all meters but those of `--expect-diff`. A plain patch says "this means the
-same", so it appends its build to the recipes that end in the one before. **Inputs** are a tick and a backfill cursor for each log. A **base** is
-rows from a backup. Both heads and orders are kept as runs of windows and buckets. A cell with no entry has its epoch's owner, so a cluster without corrections stores nothing.
+1. **Every correction is a `Draft`.** One `Reconciler` replays the logs, and stages the differences where no reader sees them.
+2. **A draft is swapped in whole.** If a backfill or another draft has adjusted its cells meanwhile, the ledger answers with those cells, and the next pass replaces what was staged for them.
+3. **A backfill is billed by its head,** and names the newest head's number. The ledger refuses it if that has changed.
+4. **A draft lives only while it is wanted.** A patch of its build, closing the cluster, a later request with another build, or the end of a mend's order drops it.
+5. **The ledger says whether cells are fit for an invoice:** sealed, and in no order or flaw. The answer has a position, and `export` reads through that one, so it needs no second look.
 
-1. **A recompute, a guard's repair and a restatement only give an order.** Abandoning and `waive` withdraw one. A cell does not seal while its head is not as wanted.
-2. **One reconciler** replays the logs with the wanted recipe, backfills included, and stages the rows where no reader sees them.
-3. **One ledger entry swaps all heads of an order,** if it is still wanted and its inputs are the heads'. Otherwise the reconciler adds the backfills that came meanwhile, and tries again.
-4. **Adjustments are output.** Before sealing, a swap is an amendment. Afterwards its difference is published, from stored rows, so that can always be finished. Nothing reads adjustments back.
-5. **A backfill is billed by the head's recipe,** and names the head's number. The ledger refuses it if that has changed. A build stays while a head or an order names it.
-6. **A restore builds each cell's base once,** from the adjusted rows of its smaller windows where the backup has those. An incomplete window is then an ordinary one with a flag.
-7. **The ledger alone says whether a span is fit for an invoice,** in the same read as the rows: sealed, every head as wanted and published, no backfill announced, and no flag.
+## Choices
 
-## What is new beside the first sketch, and why
-
-- **All heads of an order swap at once.** Swapping each by itself keeps half-restated spans, and with them unfinished spans, lost corrections and the second look that `export` takes. The price is disk for one order's staged rows.
-- **A backfill is announced to the ledger before its sender is answered,** as `(log, serial, buckets, span)`. That goes for `duplicate` too. Today every sealed read asks the logs' leaders. The simulator found that this missed
-  [a log that had just split off](bugs/S-invoice-misses-new-log.md), that it trusted [a deposed leader](bugs/S-deposed-leader-vouches.md), and that a log which is down during a backup makes all its tenants' history doubtful. The price: with no ledger, a backfill gets `unknown`.
-- **Orders are ordered by one log.** Recomputes reach the ledger in epochs, and restatements go there directly. That replaces runs, dates and marks.
-- **Inputs are part of the swap.** Today a restatement takes further passes, and the ledger decides for each block whether a backfill has overtaken it.
-- **A recompute has no second half.** It replaces a cell's backfills with its rows, so there are no stale backfills and no mender.
-
-## The order of building
-
-Each step lands alone, with the seeds passing and the fixtures' invoices unchanged.
-
-| Step | Build | Delete |
+| Question | Options | Chosen, and why |
 | --- | --- | --- |
-| 1 | Record heads beside today's machinery. The referee compares them with `check/Recipes`, which shows every case that the old rules decide otherwise. | |
-| 2 | Backfills by the head, and their announcement. `check/Recipes` then gives one build. | `Restaters`, `BackfillStep.baseOf`, `BackfillBacklog`, `WaitingBackfills` |
-| 3 | Orders, the reconciler and the swap, for `restate`. `--tenant` is an order with one bucket. Keep `RestateHost`, and `Recount`'s splitting into pieces. | `RestateRuns`, `RestateOrder`, `RestatedSpans`, `Unfinished`, `AdjustmentBook.isOvertaken`, the negative partitions of `AdjustmentSlice.Basis` |
-| 4 | Recomputes and repairs as orders. The guard's rows are a staged result that is ready early. This is the hard step: unsealed rows lie in shards, and keep coming. | `StaleBackfills`, `Mender`, `CopiedRowsRules`, `Scope`, `LedgerOrder.Reach`, the lanes `replay` and `guard_replay` |
-| 5 | Bases. Backups carry heads and orders. | `PartlyRestored`, `Tiling`, `WindowMaker`, `Era.Corrections`, `Recount.withPeaksOfParts` |
-| 6 | Reads, `export` and the sink ask rule 7, and read heads' rows. | `SpanAdjustments`, `AdjustedRows`, `InvoiceCheck`, `Restating` |
+| A cell's tenants | A bucket, as first sketched; or a tenant | A tenant. With 100,000 tenants a bucket has 24, and `--tenant` must leave them alone. `Tenants` is buckets and their exceptions, which is closed under all three operations. |
+| Publishing a large draft | One entry; readers wait cell by cell; or numbering out of sight | Out of sight, about 2,000 blocks a step. One entry would stop windows for as long as it took. With waiting readers, backups and the sink would see halves again. **All backfills wait meanwhile.** Ticks finish it if its node dies. |
+| A steady stream of backfills | Bill each with both builds; take them over first, as before; or pause them | Pause them from the third pass on, for at most 30 s after the draft's last step. Taking them over first leaves a half state. A pause holds the other backfills of those logs too. |
+| What abandoning leaves | A flaw, or nothing | Nothing, if nothing was recorded. Only a recompute's backfills, and what 0.4 left half done, become flaws. |
+| A `distinct` meter that does not fit | Leave it out, as before; or record it in parts | In parts that give the number of members and no list. Leaving it out was the last way to get a half restated tenant. It costs two more replays of that meter. |
+| Waiting for backfills before restating | As before, or not | Not. The new head bills those that come later. So one tenant's stuck backfill holds up no restatement. |
+| The entries of 0.3 and 0.4 | Keep the old lists, or translate | `OlderEntries` and `OlderLists` turn them into heads and orders, and record the same adjustments. Nothing else knows of them but `Order.tornAfter`. |
 
-Until step 6, a head's rows are still its sealed rows plus its adjustments. Stored data of 0.4 is converted once, with the old code moved to the conversion's module.
+## The old ledger beside the new
 
-**Open.** A restatement of minutes leaves their hour as it is, so the refusal of a span that cuts a window stays. A withdrawn guard's repair leaves wrong rows, which need a flag.
-Whether staging a month for all tenants fits a ledger's disk must be measured before step 3.
+The two send different messages, so one seed gives them different runs. So [`OldLedger`](revisions/OldLedger.java) ran seeds 1 to 1,000 at c6ebdeff, and kept each ledger's log with its verdicts.
+[`NewLedger`](revisions/NewLedger.java) replayed those 1,592 logs. That tests what old entries do, and the rule for invoices. The new reconciler is tested by the simulator's own [check of invoices](simulated-invoices.md),
+which no longer lets a failed restatement take backfills over. 62 restored clusters were cut short, since their backups have a format that no release has.
+
+**The adjustments were the same at all 12,624 points, and so were all 157,357 heads.** Of 13.8 million verdicts on one window and tenant, these differed:
+
+| Old | New | Count | Why |
+| --- | --- | --- | --- |
+| fit | waits | 87,599 | A restatement holds its whole span for a bucket that it changes. The old one held only the windows and tenants that it had changed so far. |
+| fit | incomplete | 41,944 | The same, once it is abandoned. 36,391 are in clusters where an old run went on after an abandon, which no release's log can hold; the translation then ends no flaw. |
+| incomplete | waits | 507 | All after that, or after abandoning a part of a span. |
+| incomplete | fit | 211 | All where an old run went on after an abandon. The old ledger blamed the abandoned run for those later adjustments too. |
+| waits | fit, or incomplete | 129, 57 | Abandoning a part of a span now frees that part. It was refused, or did nothing. |
+| waits | fit | 21 | **A mistake, since mended.** The old ledger dates a span from the oldest unfinished one. Replaying did not, and converting a snapshot did, so two replicas could differ. |
+
+## Lines
+
+Counted with `wc -l` over `core/{adjustment,revision,backfill,restate}` and the corrections' files in `control`, `ledger`, `server` and `connectors`. The review's count of 8,125 for 0.4 took in some more files.
+
+@@LINES@@
+
+**The goal of two thirds is missed, and the code grew.** Seventeen classes went. But sets of cells, staging, `--tenant` and progress are new, and what old entries did must be kept.
+
+## Speed
+
+@@SPEED@@
+
+## What is next
+
+| Step | State | What it needs |
+| --- | --- | --- |
+| Announce a backfill to the ledger before its verdict | Not begun | It would delete `BackfillBacklog`, `WaitingBackfills` and `WaitingBuckets`, about 250 lines net, and a sealed read would ask no log. It changes the event's path, for `duplicate` too. An upgraded log may hold confirmed backfills that were never announced. |
+| Recomputes of unsealed rows as orders | Only their backfills are | The ledger must keep a guarded window from sealing while its copied rows are of a replaced build. That ends `CopiedRowsRules`' refusals of patches, and the known issue about a full ledger. Old logs of control and the ledger still need today's code, so it moves and is not deleted. |
+| A recompute names immutable builds | Not begun | `Recompute.shares` still works out from the epochs which version has the code. Control would have to keep a build at each recompute, and so also let go of kept builds, which it never does. |
+| A restore builds each cell's base | Not begun | It ends the known issue about expired parts. Clusters that 0.4 restored must keep their invoices, so `PartlyRestored`, `Tiling` and `WindowMaker` become a conversion. Sparing those parts from retention was weighed: a dozen files, and one more special case. |
+| Reads take heads' rows | Not begun | A head's rows are still its sealed rows plus its adjustments. |
+
+**Also open.** Every answer to a backfill step carries all heads, at about 130 bytes each, so thousands of single tenants' restatements would slow backfills. `restate --tenant` with another build ends an overlapping restatement of all tenants.
+A draft's staged adjustments take the ledger's disk twice until it is published, and nothing checks for room beforehand.
