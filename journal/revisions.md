@@ -67,7 +67,7 @@ Counted with `wc -l` over `core/{adjustment,revision,backfill,restate}` and the 
 
 | Step | State | What it needs |
 | --- | --- | --- |
-| Announce a backfill to the ledger before its verdict | Not begun | It would delete `BackfillBacklog`, `WaitingBackfills` and `WaitingBuckets`, about 250 lines net, and a sealed read would ask no log. It changes the event's path, for `duplicate` too. An upgraded log may hold confirmed backfills that were never announced. |
+| Announce a backfill to the ledger before its verdict | Not begun | It would delete `BackfillBacklog`, `WaitingBuckets` and `backup --allow-incomplete`, by estimate 200 lines net, and a sealed read would ask no log. But a `duplicate` confirms a backfill too, so while one is unannounced, every request of that log with a duplicate would wait for the ledger. An upgraded log may hold confirmed backfills that were never announced. |
 | Recomputes of unsealed rows as orders | Only their backfills are | The ledger must keep a guarded window from sealing while its copied rows are of a replaced build. That ends `CopiedRowsRules`' refusals of patches, and the known issue about a full ledger. Old logs of control and the ledger still need today's code, so it moves and is not deleted. |
 | A recompute names immutable builds | Not begun | `Recompute.shares` still works out from the epochs which version has the code. Control would have to keep a build at each recompute, and so also let go of kept builds, which it never does. |
 | A restore builds each cell's base | Not begun | It ends the known issue about expired parts. Clusters that 0.4 restored must keep their invoices, so `PartlyRestored`, `Tiling` and `WindowMaker` become a conversion. Sparing those parts from retention was weighed: a dozen files, and one more special case. |

@@ -38,7 +38,10 @@ So two seeds in five keep their logs and identities, and follow up each restatem
 The mistake "an old guard's repair copies the rows of two builds" had survived 200 seeds because it had become harmless: `CopiedRowsRules.widen` begins such a repair again.
 With that taken out too, three scripted runs of `GuardingTest` fail.
 
-## A seed that still fails
+## A seed that the checker got wrong
 
-Of seeds 1 to 3,000 at 547afc32, only 1899 fails. One ledger entry carries a release and a new hold, and the window seals between the two. `Builds.ledgerReaches` samples the sealed windows
-before that entry, so this looks like the checker's error. That is not proved. Since 40% of the seeds now dwell on corrections with fewer faults, 1,700 seeds give the faults that 1,000 did.
+Of seeds 1 to 3,000 at 547afc32, only 1899 failed. One ledger entry carries a release and a new hold, and the window seals between the two. The release was an operator's `waive`, so the window was right to seal
+with its old rows. But the checker noted the sealed windows before that entry, and so expected the later recompute to reach it. A trace at c6ebdeff showed the entry taking epochs 3 to 6, and the window sealing in it.
+With only the checker changed, to look again after such an entry, the seed passes there. Working the windows out beforehand failed, since a held version reports only how far it had come at its hold.
+
+Since 40% of the seeds now dwell on corrections with fewer faults, 1,700 seeds give the faults that 1,000 did.

@@ -9,10 +9,9 @@
 **Fix.** A bucket's rows are halved by hash (`RowShare`) until they fit, in the replay, the sealed rows and the adjustments alike. Each part is right by itself. A distinct meter's adjustment lists all its
 members, so the parts only note which of those meters differ, and those are then done whole.
 
-**What is left.** A distinct meter that differs, and alone does not fit a piece, cannot be restated. The command restates all else, names it, and exits 3. Recording it in parts would change what `state` means to every reader of adjustments.
-Calling the later parts backfills would keep that meaning, since those merge. But a backfill lists only the members that it adds, and one that stays would be lost to a reader who had replaced the row by the first part.
-`system-tests/known-issues/restate_leaves_large_distinct.py` is expected to fail.
+**A distinct meter that alone does not fit a piece** was left out at first. It is now recorded in parts with no `state`, and each has the new number of members as its `value`.
+Calling the later parts backfills was weighed, since those merge. But a backfill lists only the members that it adds, and one that stays would be lost to a reader who had replaced the row by the first part.
 
 **Cost.** Each part replays the span's log again.
 
-**Test.** `RestateTest.oneTenantsRowsAreRestatedInPartsAndOnlyALargeDistinctMeterThatDiffersIsLeft`.
+**Test.** `RestateTest.oneTenantsRowsAreRestatedInPartsAndSoIsALargeDistinctMeter`.

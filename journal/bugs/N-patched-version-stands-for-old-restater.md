@@ -10,6 +10,6 @@
 
 **Cost.** A version that was patched before it restated makes such a backfill wait too. The span does not say when it was restated.
 
-**What is left.** Release 0.3 left no trace in a window where nothing differed, so its owner bills a backfill there.
+**What is left.** Release 0.3 left no trace in a window [where nothing differed](N-old-restatement-without-difference.md).
 
 **Test.** `KeptBuildsTest.aVersionThatWasPatchedDoesNotStandForWhatItRestatedUnderRelease03`.

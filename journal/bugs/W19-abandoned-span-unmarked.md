@@ -13,4 +13,6 @@ and `export` needs `--allow-incomplete`. A restatement of the span that finishes
 
 **Left.** Spans that 0.4 abandoned left no trace, and stay unmarked.
 
-**Test.** `RestateTest.aSpanThatIsHalfRestatedIsNotExportedUntilThatIsFinishedAndIsIncompleteIfAbandoned`, and `AdjustmentBookTest.anAbandonedRestatementSpoilsTheInvoicesThatItChangedUntilOneFinishes`.
+**Since [revisions](../revisions.md)** a restatement is never recorded in part, so abandoning it leaves nothing to mark. The mark stays for a span that 0.4 left half restated.
+
+**Test.** `OlderRestatingTest.oneThatIsAbandonedAfterTheUpgradeLeavesItsChangedTenantsIncompleteUntilTheyAreRestated`, and `RestateTest.aRestatementThatFailsHalfWayHoldsUpItsInvoicesAndLeavesNothingIfAbandoned`.

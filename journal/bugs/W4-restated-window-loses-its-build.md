@@ -22,11 +22,11 @@ Falling back on the version's present build would have been this bug again. So t
 
 **Other ways.** Control could keep every build, but jars of up to 64 MiB would fill its snapshots. The ledger could hold the jar, which needs a second way to store and fetch one.
 
-**Cost.** A kept build is never dropped, also if its restatement is refused or replaced. That is one jar for each build that has restated. Release 0.3 left no trace in a window where nothing differed, so its owner still bills it.
+**Cost.** A kept build is never dropped, also if its restatement is refused or replaced. That is one jar for each build that has restated. Release 0.3 left no trace in a window [where nothing differed](N-old-restatement-without-difference.md).
 
 **After a move.** A backup carries no build. Once a planned move could backfill the old cluster's windows, the new cluster's first version billed the restated ones: 12 for 30, on real processes.
 The ledger now takes the spans from the backup's eras, under ids that no node has, so those backfills wait for `restate --later-backfills` too. Carrying the builds would need jars in the file and a way
 to restore them into control. Refusing such a backfill would leave it with its sender. A recompute names no build for later backfills in any cluster, so it needs nothing.
 A file of 0.4 lacks the spans of 0.3.
 
-**Test.** `RestatingBuildTest`, `MovedRestatementTest` and `OlderRestatersTest`.
+**Test.** `RestatingBuildTest`, `MovedRestatementTest` and `OlderHeadsTest`.

@@ -56,7 +56,9 @@ class ExpectedDiffTest {
 
         Instant time = bills.now();
         bills.send(1, "calls", time, Map.of("value", 5));
-        bills.awaitPhase(Phase.STOPPED);
+        // A shadow sees a window as of its close, which that event may miss on a busy machine.
+        bills.awaitUnderTraffic(
+                "the ramp is stopped", () -> CLUSTER.status().ramp().phase() == Phase.STOPPED, "calls");
         bills.awaitFinal(Window.containing(2, time.getEpochSecond()), "v1: 5");
     }
 

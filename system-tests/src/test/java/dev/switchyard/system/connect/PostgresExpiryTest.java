@@ -57,7 +57,10 @@ class PostgresExpiryTest {
             CLUSTER.done("restate", "--from", time, "--to", time.plusSeconds(4), "--with", "v2");
             CLUSTER.done(sink);
 
-            assertThatThrownBy(() -> postgres.sql("SELECT sum FROM switchyard.adjusted_totals WHERE window_s = 2"))
+            // Later windows may expire between two passes, and are refused for that.
+            String restated = "SELECT sum FROM switchyard.adjusted_totals WHERE window_s = 2 AND window_start = '%s'"
+                    .formatted(time);
+            assertThatThrownBy(() -> postgres.sql(restated))
                     .hasMessageContainingAll("cannot be trusted", "as unrestated");
             assertThat(postgres.sql("SELECT sum FROM switchyard.adjusted_totals WHERE window_s = 4"))
                     .containsExactly("10");
