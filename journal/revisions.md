@@ -55,13 +55,31 @@ which no longer lets a failed restatement take backfills over. 62 restored clust
 
 Counted with `wc -l` over `core/{adjustment,revision,backfill,restate}` and the corrections' files in `control`, `ledger`, `server` and `connectors`. The review's count of 8,125 for 0.4 took in some more files.
 
-@@LINES@@
+| | 0.4 | Before | With drafts |
+| --- | --- | --- | --- |
+| The ledger's adjustments and lists | 1,793 | 2,415 | 2,781 |
+| Reading 0.3 and 0.4 | | 87 | 304 |
+| Backfills | 1,307 | 1,479 | 1,502 |
+| Restating | 1,664 | 2,259 | 2,242 |
+| Recomputes and repairs | 1,590 | 1,665 | 1,673 |
+| Reads | 721 | 712 | 707 |
+| All | 7,075 | 8,617 | 9,209 |
 
 **The goal of two thirds is missed, and the code grew.** Seventeen classes went. But sets of cells, staging, `--tenant` and progress are new, and what old entries did must be kept.
+The parts below would shrink the running system, but only by moving code to a conversion. It can be deleted once a release no longer opens the logs and restored clusters of 0.4.
 
 ## Speed
 
-@@SPEED@@
+[`restate_a_month.py`](revisions/restate_a_month.py) restates 30 days with 67,000 backfilled events, and checks the total. Each piece replays the log. They were an hour long, and now double while they fit.
+Seconds for the whole command, from single runs:
+
+| | 110,497 adjustments | Again, with none | One tenant |
+| --- | --- | --- | --- |
+| Before, on busy cores (stopped before its total was checked) | 433 | | |
+| After, on busy cores | 10.0, and 55 under a profiler at a load of over 200 | 7.9, and 16 | 9.2, 6.1 |
+| After, on six quiet cores | 10.4 | 7.6 | 3.9, 3.2 |
+
+The goal of 5 s is missed. A profile shows mostly waiting, since each piece makes its calls in turn. Faster growth, or pieces side by side, should help. The rate of replay beside live traffic is not measured.
 
 ## What is next
 

@@ -333,7 +333,7 @@ MISTAKES = {
         ("PartlyRestored", "boolean lacking =", "boolean lacking = false; boolean unused ="),
     ],
     "a restore forgets the corrections that were unfinished": [
-        ("Restoration", "start.inherited().restoreTo(archive.adjustments.view().store());", ""),
+        ("Restoration", "revisions.restore(start.inherited());", ""),
     ],
 }
 

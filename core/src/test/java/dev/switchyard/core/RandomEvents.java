@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.block.BlockWriter;
 import dev.switchyard.core.block.EventBlock;
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
-import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;

@@ -1,8 +1,8 @@
 package dev.switchyard.formats;
 
 import dev.switchyard.core.block.BlockWriter;
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
-import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventReader;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.block.BlockWriter;
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.partition.Checkpoint;
-import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.Row;

@@ -137,9 +137,10 @@ public final class ExportCommand implements Subcommand {
         Reads reads = new Reads(cluster.api(), tenant, allowIncomplete);
         List<Long> sizesS =
                 span == null ? ClusterFacts.of(reads.api()).settings().windowsS() : List.of(span.sizeS());
+        List<Span> tiles = chosen.tiles(sizesS);
         // The first wait lets the windows' states be read, and the second covers what came meanwhile.
         reads.awaitCorrections(chosen, size, wait);
-        List<Span> tiles = chosen.tiles(sizesS);
+
         SortedMap<Window, Boolean> incomplete = reads.await(tiles, allowUnsealed, wait);
         if (!incomplete.isEmpty()) {
             out.note("WARNING: events may be missing from " + Text.count(incomplete.size(), "incomplete window")

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The adjustments up to one position. It never changes, and any thread may read it. */
 public record AdjustmentView(SortedStore store, long newest) {
-    static final int PAGE_BYTES = 2 << 20;
+    public static final int PAGE_BYTES = 2 << 20;
 
     /** @param next the position to ask after for the next page */
     public record Page(List<Adjustment> adjustments, long next) {}
@@ -91,7 +91,7 @@ public record AdjustmentView(SortedStore store, long newest) {
      *
      * @param afterPosition for the first window
      */
-    void visit(Window first, long afterPosition, long untilS, int bucket, Predicate<AdjustmentBlock> visitor) {
+    public void visit(Window first, long afterPosition, long untilS, int bucket, Predicate<AdjustmentBlock> visitor) {
         if (newest > 0 && first.startS() < untilS) {
             visitListed(
                     AdjustmentKeys.inWindow(first, bucket, afterPosition + 1),

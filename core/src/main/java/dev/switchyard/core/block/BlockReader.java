@@ -1,6 +1,5 @@
 package dev.switchyard.core.block;
 
-import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;

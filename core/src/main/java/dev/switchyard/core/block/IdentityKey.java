@@ -2,7 +2,6 @@ package dev.switchyard.core.block;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import dev.switchyard.core.partition.Fingerprints;
 import java.util.List;
 import java.util.stream.LongStream;
 

@@ -1,6 +1,5 @@
 package dev.switchyard.core.block;
 
-import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;

@@ -1,6 +1,7 @@
 package dev.switchyard.core.partition;
 
 import dev.switchyard.core.block.BlockWriter;
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.block.LongNames;
 import dev.switchyard.core.block.ScannedRun;

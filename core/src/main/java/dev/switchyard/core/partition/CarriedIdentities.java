@@ -1,5 +1,6 @@
 package dev.switchyard.core.partition;
 
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;

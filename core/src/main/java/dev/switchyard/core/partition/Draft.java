@@ -1,5 +1,6 @@
 package dev.switchyard.core.partition;
 
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.protocol.Verdicts;
 import java.util.ArrayDeque;
 import java.util.Deque;

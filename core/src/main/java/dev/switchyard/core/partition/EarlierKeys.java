@@ -1,5 +1,6 @@
 package dev.switchyard.core.partition;
 
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.protocol.Bytes;

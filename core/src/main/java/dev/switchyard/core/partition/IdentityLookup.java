@@ -1,5 +1,6 @@
 package dev.switchyard.core.partition;
 
+import dev.switchyard.core.block.Fingerprints;
 import org.jspecify.annotations.Nullable;
 
 /** The part of an {@link IdentityStore} that judging needs. */

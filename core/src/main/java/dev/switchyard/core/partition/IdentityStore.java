@@ -1,5 +1,7 @@
 package dev.switchyard.core.partition;
 
+import dev.switchyard.core.block.Fingerprints;
+
 /**
  * The identities that one replica of a partition remembers, in generations that each cover a range of log indexes.
  * It stores only what is committed, so whatever survives a restart is right. It compares at least 96 bits before it

@@ -2,6 +2,7 @@ package dev.switchyard.core.partition;
 
 import dev.switchyard.core.Log;
 import dev.switchyard.core.adjustment.BackfillCursor;
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.partition.PartitionEntry.Barrier;
 import dev.switchyard.core.partition.PartitionEntry.Batch;
 import dev.switchyard.core.refusal.RefusalRun;

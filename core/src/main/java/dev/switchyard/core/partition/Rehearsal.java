@@ -1,6 +1,7 @@
 package dev.switchyard.core.partition;
 
 import dev.switchyard.core.block.BlockReader;
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;

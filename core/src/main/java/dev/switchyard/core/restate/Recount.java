@@ -1,7 +1,7 @@
 package dev.switchyard.core.restate;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
-import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;

@@ -34,7 +34,7 @@ final class RecountInPieces {
     }
 
     /**
-     * Each piece reads the log again, so pieces grow eightfold for as long as they fit.
+     * Each piece reads the log again, so pieces double in length for as long as they fit.
      *
      * @param leastS the length of the shortest, which is some whole largest windows
      */
@@ -58,7 +58,7 @@ final class RecountInPieces {
                 continue;
             }
             fromS = untilS;
-            lengthS = shares.size() > 1 ? leastS : Math.min(mostS, 8 * lengthS);
+            lengthS = shares.size() > 1 ? leastS : Math.min(mostS, 2 * lengthS);
         }
     }
 

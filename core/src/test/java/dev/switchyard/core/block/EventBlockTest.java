@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.RandomEvents;
 import dev.switchyard.core.RandomEvents.Sample;
-import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;

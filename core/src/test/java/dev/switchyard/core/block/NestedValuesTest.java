@@ -3,7 +3,6 @@ package dev.switchyard.core.block;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.RandomEvents;
-import dev.switchyard.core.partition.Fingerprints;
 import dev.switchyard.protocol.EventFormat;
 import java.util.List;
 import java.util.Map;

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.RandomEvents;
 import dev.switchyard.core.RandomEvents.Sample;
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.core.refusal.ListEnds;

@@ -5,6 +5,7 @@ import static dev.switchyard.core.RandomEvents.NOW_S;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.RandomEvents;
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.LongNames;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.RandomEvents;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.BlockWriter;
-import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Json;

@@ -1,8 +1,8 @@
 package dev.switchyard.server.api;
 
-import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.CommandCheck;
+import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;

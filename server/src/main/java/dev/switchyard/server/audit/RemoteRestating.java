@@ -1,7 +1,7 @@
 package dev.switchyard.server.audit;
 
-import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.restate.Obstacle;

@@ -1,12 +1,12 @@
 package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.adjustment.AdjustmentSlice;
-import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.ledger.Quick;
+import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.revision.Revise;

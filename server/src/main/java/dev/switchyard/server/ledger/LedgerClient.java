@@ -1,7 +1,7 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;

@@ -1,8 +1,8 @@
 package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.adjustment.AdjustmentSlice;
-import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.revision.BackfillStanding;
 import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.InvoiceStanding;

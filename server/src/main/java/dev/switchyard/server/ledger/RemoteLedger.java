@@ -1,11 +1,11 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.ledger.ShardReport;
 import dev.switchyard.core.ledger.ShardReportReply;
+import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;

@@ -1,6 +1,6 @@
 package dev.switchyard.server.ledger;
 
-import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.rows.RowReader;

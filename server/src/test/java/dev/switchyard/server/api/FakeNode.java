@@ -1,8 +1,8 @@
 package dev.switchyard.server.api;
 
 import dev.switchyard.client.BatchResult;
-import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.Totals;
 import dev.switchyard.core.ledger.reply.WindowRows;

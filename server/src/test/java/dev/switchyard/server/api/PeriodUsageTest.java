@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
-import dev.switchyard.core.adjustment.AdjustmentSpan;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;

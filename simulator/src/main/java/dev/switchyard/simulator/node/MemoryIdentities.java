@@ -1,6 +1,6 @@
 package dev.switchyard.simulator.node;
 
-import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.partition.IdentityStore;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package dev.switchyard.storage.identity;
 
 import static org.agrona.UnsafeAccess.UNSAFE;
 
-import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.core.block.Fingerprints;
 import java.util.ArrayDeque;
 
 /**

@@ -1,6 +1,6 @@
 package dev.switchyard.storage.identity;
 
-import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.partition.IdentityStore;
 import dev.switchyard.protocol.Settings;
 import java.io.IOException;

@@ -1,6 +1,6 @@
 package dev.switchyard.storage.identity;
 
-import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.core.block.Fingerprints;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package dev.switchyard.storage.identity;
 
 import static org.agrona.UnsafeAccess.UNSAFE;
 
-import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.core.block.Fingerprints;
 
 /**
  * Looks fingerprints up in several {@link TagTable}s at once. Nearly all the cost is cache misses, so each step is a loop

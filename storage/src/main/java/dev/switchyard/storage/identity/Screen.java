@@ -3,7 +3,7 @@ package dev.switchyard.storage.identity;
 import static dev.switchyard.storage.identity.OffHeap.LINE_BYTES;
 import static org.agrona.UnsafeAccess.UNSAFE;
 
-import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.core.block.Fingerprints;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 

@@ -1,6 +1,6 @@
 package dev.switchyard.storage.identity;
 
-import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.core.block.Fingerprints;
 import org.jspecify.annotations.Nullable;
 
 /** Puts one run at a time through the screen and the tail, and then makes its claims. */

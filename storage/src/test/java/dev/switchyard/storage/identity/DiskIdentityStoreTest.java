@@ -3,7 +3,7 @@ package dev.switchyard.storage.identity;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.storage.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,7 +2,7 @@ package dev.switchyard.storage.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.core.block.Fingerprints;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;

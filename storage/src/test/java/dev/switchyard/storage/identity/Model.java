@@ -2,7 +2,7 @@ package dev.switchyard.storage.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.core.partition.Fingerprints;
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.partition.IdentityLookup;
 import dev.switchyard.core.partition.IdentityStore;
 import dev.switchyard.protocol.Settings;

@@ -1,7 +1,7 @@
 package dev.switchyard.server.api.reads;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
-import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;

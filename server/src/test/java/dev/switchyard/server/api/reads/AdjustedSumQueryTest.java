@@ -3,7 +3,7 @@ package dev.switchyard.server.api.reads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
-import dev.switchyard.core.adjustment.AdjustmentSpan;
+import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.rows.RowKey;

@@ -1,6 +1,7 @@
-package dev.switchyard.core.adjustment;
+package dev.switchyard.core.ledger.reply;
 
-import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;

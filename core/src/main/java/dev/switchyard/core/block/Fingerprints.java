@@ -1,4 +1,4 @@
-package dev.switchyard.core.partition;
+package dev.switchyard.core.block;
 
 import dev.switchyard.protocol.Bytes;
 import java.nio.ByteBuffer;
@@ -35,7 +35,7 @@ public final class Fingerprints {
     }
 
     /** Empty if it would be longer than that. */
-    Bytes toBytes(int mostBytes) {
+    public Bytes toBytes(int mostBytes) {
         if (size > mostBytes / BYTES) {
             return Bytes.EMPTY;
         }
@@ -45,7 +45,7 @@ public final class Fingerprints {
     }
 
     /** Replaces the list with what {@link #toBytes} gave. */
-    void setTo(Bytes bytes) {
+    public void setTo(Bytes bytes) {
         size = bytes.length() / BYTES;
         words = words.length >= 2 * size ? words : new long[4 * size];
         ByteBuffer.wrap(bytes.array(), bytes.offset(), bytes.length())
