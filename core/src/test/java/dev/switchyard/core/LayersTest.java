@@ -20,6 +20,7 @@ class LayersTest {
             "block",
             "spill",
             "adjustment",
+            "refusal",
             "partition",
             "worker",
             "revision",

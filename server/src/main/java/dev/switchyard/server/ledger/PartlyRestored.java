@@ -102,6 +102,13 @@ public record PartlyRestored(LedgerClient ledger, Settings settings) {
         WindowRun parts = partsOf(window);
         boolean lacking = maker.inheritedAnyOf(parts) || !divided.runs().equals(List.of(parts));
         if (!maker.recomputeStands() && (lacking || maker.restatedParts())) {
+            if (maker.lostAnyOf(parts)) {
+                throw new Problem(
+                        410,
+                        "the incomplete window " + window
+                                + " is billed from its smaller ones, and the backup lacked some of those; take the periods"
+                                + " before and after it, and read that window by itself (export --window)");
+            }
             return CompletableFuture.completedFuture(divided);
         }
         if (!lacking) {

@@ -21,19 +21,29 @@ import java.util.stream.Stream;
  * The cluster that made a window's rows, and what it did to the window. That is the first to have sealed it, or else this one.
  *
  * @param earlier the eras that it was restored from
+ * @param restored whether it is an earlier cluster
  */
-record WindowMaker(Window window, Era era, long foundedS, List<Era> earlier, Settings settings) {
+record WindowMaker(Window window, Era era, long foundedS, List<Era> earlier, boolean restored, Settings settings) {
     static WindowMaker of(Window window, History history, Settings settings) {
         List<Era> eras = history.eras();
         Era era = Objects.requireNonNullElse(Era.thatSealed(window, eras, settings), history.newest());
         int index = eras.indexOf(era);
         long foundedS = index == eras.size() - 1 ? history.foundedS() : era.foundedS();
-        return new WindowMaker(window, era, foundedS, eras.subList(0, index), settings);
+        return new WindowMaker(window, era, foundedS, eras.subList(0, index), index < eras.size() - 1, settings);
     }
 
     boolean inheritedAnyOf(WindowRun parts) {
         return LongStream.range(0, parts.count())
                 .anyMatch(index -> Era.thatSealed(parts.window(index), earlier, settings) != null);
+    }
+
+    /** Whether its backup had the window but not all these, as when a recompute of their owner held them. */
+    boolean lostAnyOf(WindowRun parts) {
+        return restored
+                && LongStream.range(0, parts.count())
+                        .mapToObj(parts::window)
+                        .anyMatch(part ->
+                                !era.hadSealed(part, settings) && Era.thatSealed(part, earlier, settings) == null);
     }
 
     long inheritedPosition() {

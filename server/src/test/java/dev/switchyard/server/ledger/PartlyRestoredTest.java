@@ -73,6 +73,12 @@ class PartlyRestoredTest {
     }
 
     @Test
+    void soIsOneThatNeedsSmallerWindowsWhichHadNotSealedWhenTheLargeOneWasBackedUp() {
+        assertThatThrownBy(() -> tiles(cluster("IIIIIIOOO", "held restated:v1-b1", 2)))
+                .hasMessageContaining("the backup lacked");
+    }
+
+    @Test
     void aBackupThatDoesNotSayWhatWasRestatedIsReadAsItsReleaseReadIt() {
         assertThat(tiles(cluster("RRRRIIOOO", "recomputed old", 2))).isEqualTo("6s:0-6 2s:6-12 6s:12-18");
     }
@@ -136,7 +142,11 @@ class PartlyRestoredTest {
         Timeline timeline = state.contains("recomputed")
                 ? founded.withEpoch(first.owners(), Map.of(), null, replace, SETTINGS)
                 : founded;
-        Era second = new Era(20, timeline.routing(), Map.of("v1", 20L), 0);
+        if (state.contains("held")) {
+            timeline = new Timeline(List.of(new Timeline.Run(FOUNDED_S, 11)), founded.routing())
+                    .withEpoch(Epoch.first("held").owners(), Map.of(), SETTINGS);
+        }
+        Era second = new Era(20, timeline.routing(), Map.of("v1", 20L, "held", 0L), 0);
         History history = new History(List.of(firstEra(letters, state), second), 0, Map.of(), 0, FOUNDED_S);
         history = state.contains("old") ? history : history.with(new Era.Corrections(0, restaters));
         for (long timeS = 30; history.eras().size() <= restores; timeS++) {
