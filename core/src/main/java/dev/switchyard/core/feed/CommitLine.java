@@ -2,8 +2,10 @@ package dev.switchyard.core.feed;
 
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.timeline.Lane;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,7 +24,7 @@ public final class CommitLine {
 
     private static final long ASK_EVERY_MS = 1_500;
     private static final long RETRY_MS = 100;
-    /** A tick reaches a node's partitions at once, so this gathers most of their commits into one request. */
+    /** A tick reaches a node's partitions at once. Their commits wait for each other, up to this long, to share a request. */
     private static final long GATHER_MS = 15;
 
     /** A partition that this node leads. */
@@ -47,9 +49,15 @@ public final class CommitLine {
         void send(Set<Integer> partitions, List<Commit> commits, Consumer<List<Cursors>> answered, Runnable failed);
     }
 
+    private record Run(int partition, Lane lane) {}
+
     private final Host host;
     private final Map<Integer, Subscriber> subscribers = new TreeMap<>();
     private final ArrayDeque<Commit> queue = new ArrayDeque<>();
+    /** The tick that each run has committed through, of those that keep up. */
+    private final Map<Run, Long> committedS = new HashMap<>();
+
+    private boolean gathering;
     private boolean sending;
     private boolean asked;
     private long answeredMs;
@@ -83,12 +91,30 @@ public final class CommitLine {
     public void offer(Commit chunk) {
         queue.add(chunk);
         startSoon();
+        // A chunk that is not its commit's last is large enough by itself.
+        if (!chunk.last() || isLastOfItsTick(chunk)) {
+            host.after(0, this::endGathering);
+        }
+    }
+
+    private boolean isLastOfItsTick(Commit chunk) {
+        committedS.put(new Run(chunk.partition(), chunk.lane()), chunk.toS());
+        committedS.values().removeIf(tickS -> tickS < chunk.fromS());
+        return committedS.values().stream().allMatch(tickS -> tickS >= chunk.toS());
     }
 
     private void startSoon() {
         if (!sending) {
             sending = true;
-            host.after(GATHER_MS, this::sendNext);
+            gathering = true;
+            host.after(GATHER_MS, this::endGathering);
+        }
+    }
+
+    private void endGathering() {
+        if (gathering) {
+            gathering = false;
+            sendNext();
         }
     }
 
