@@ -119,9 +119,7 @@ public final class LoadPlan {
             return Math.max(1, Math.min(4, cores / 4));
         }
         double requestsPerS = mostInBatch == 0 ? 0 : eventsPerS / meanBatch();
-        double needed = eventsPerS / (via == Via.HTTP ? 1_000_000 : 500_000)
-                + eventsPerS * gzippedShare / 40_000
-                + requestsPerS / 20_000;
+        double needed = eventsPerS / 500_000 + eventsPerS * gzippedShare / 40_000 + requestsPerS / 20_000;
         return (int) Math.min(Math.max(1, cores / 3), Math.ceil(needed));
     }
 
