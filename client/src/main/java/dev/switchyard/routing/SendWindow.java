@@ -1,5 +1,6 @@
 package dev.switchyard.routing;
 
+import dev.switchyard.protocol.ByteRate;
 import dev.switchyard.routing.LogQueue.Flight;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -12,10 +13,14 @@ final class SendWindow {
     private static final int SLOW_GROWTH = 8;
     private static final int LOST_AFTER_PATIENCES = 6;
 
+    /** A fixed limit would cap the rate, so a fast leader may have as much as it judges in this time. */
+    private static final long AHEAD_MS = 100;
+
     private final RoutingPolicy policy;
     /** Those that were given up too, since the leader still works on them. */
     private final Set<Flight> unanswered = new LinkedHashSet<>();
 
+    private final ByteRate rate = new ByteRate();
     private long unansweredBytes;
     private long limitBytes;
     private long cutMs = Long.MIN_VALUE;
@@ -44,12 +49,14 @@ final class SendWindow {
         if (!unanswered.contains(flight)) {
             return;
         }
+        rate.add(flight.chunk.size(), nowMs);
         long tookMs = nowMs - flight.sentMs;
         if (tookMs < policy.maxFlightMs()) {
             // A whole chunk each time doubles the limit in a round trip, and so could quadruple the wait before it
             // shows.
             int gainBytes = flight.chunk.size() / (tookMs < policy.maxFlightMs() / 4 ? 1 : SLOW_GROWTH);
-            limitBytes = Math.min(policy.maxFlyingBytes(), limitBytes + gainBytes);
+            long mostBytes = Math.max(policy.maxFlyingBytes(), rate.bytesIn(AHEAD_MS, nowMs));
+            limitBytes = Math.min(mostBytes, limitBytes + gainBytes);
         } else if (flight.sentMs >= cutMs || policy.resendsAll()) {
             // A client's whole window can be minutes of its link, too long to wait between cuts.
             limitBytes = Math.max(Chunk.MAX_BYTES, limitBytes / 2);

@@ -45,8 +45,12 @@ final class Split {
     /** Writes the events of these slots end to end. */
     void copy(int from, int to, byte[] into, int at) {
         int shift = at - offsets[from];
-        for (int slot = from; slot < to; slot++) {
-            System.arraycopy(array, sources[slot], into, offsets[slot] + shift, offsets[slot + 1] - offsets[slot]);
+        for (int first = from, slot = from + 1; slot <= to; slot++) {
+            // Neighbours in the run are copied as one. With a single log, that is all of them.
+            if (slot == to || sources[slot] - sources[first] != offsets[slot] - offsets[first]) {
+                System.arraycopy(array, sources[first], into, offsets[first] + shift, offsets[slot] - offsets[first]);
+                first = slot;
+            }
         }
     }
 

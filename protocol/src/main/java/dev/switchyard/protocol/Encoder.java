@@ -69,6 +69,11 @@ public final class Encoder {
             array[offset] = (byte) value;
             return offset + 1;
         }
+        if (value >>> 14 == 0) {
+            array[offset] = (byte) (value | 0x80);
+            array[offset + 1] = (byte) (value >>> 7);
+            return offset + 2;
+        }
         return putLongVarintAt(array, offset, value);
     }
 

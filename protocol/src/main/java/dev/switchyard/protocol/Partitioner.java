@@ -48,7 +48,7 @@ public record Partitioner(int partitions, int logs, int spread, int stride) {
 
     /** Depends on the identity alone, so a resend meets its original. */
     public int log(EventReader event) {
-        return log(event.bucket(), shift(event));
+        return logs == 1 ? 0 : log(event.bucket(), shift(event));
     }
 
     /** For a caller that knows the bucket already. */

@@ -51,8 +51,14 @@ final class ColumnWriter {
         this.rests = rests;
     }
 
-    void add(ScannedRun run, int event) {
-        addNames(run.series[event], run.sources[event]);
+    void add(ScannedRun run, int[] chosen, int count) {
+        for (int i = 0; i < count; i++) {
+            addNames(run.series[chosen[i]], run.sources[chosen[i]]);
+            addAllButNames(run, chosen[i]);
+        }
+    }
+
+    void addAllButNames(ScannedRun run, int event) {
         addTime(run.timesNanos()[event]);
         scales.add(run.scales[event]);
         digits.add(run.scales[event] == WIDE ? placeWide(run.reread(event).value()) : run.digits[event]);

@@ -54,6 +54,10 @@ public final class Fingerprints {
                 .get(words, 0, 2 * size);
     }
 
+    public void truncate(int newSize) {
+        size = newSize;
+    }
+
     public void clear() {
         size = 0;
     }

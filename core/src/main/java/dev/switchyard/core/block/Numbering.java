@@ -77,6 +77,12 @@ final class Numbering {
         return (int) found;
     }
 
+    /** For a writer that keeps no notes. */
+    int findOrDefine(Fingerprints hashes, int index, byte[] name, int offset, int length) {
+        int found = find(hashes.high(index), hashes.low(index));
+        return found != ABSENT ? found : define(hashes.high(index), hashes.low(index), name, offset, length, 0);
+    }
+
     private void put(long hash, long entry) {
         int slot = slot(hash, entry & CHECK);
         slots[slot] = hash;

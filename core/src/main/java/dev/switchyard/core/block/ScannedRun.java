@@ -101,6 +101,10 @@ public final class ScannedRun {
         missed = new int[size];
     }
 
+    int bytes() {
+        return starts[count] - starts[0];
+    }
+
     public int count() {
         return count;
     }

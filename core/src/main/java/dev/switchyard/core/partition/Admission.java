@@ -4,6 +4,7 @@ import dev.switchyard.core.block.BlockWriter;
 import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.block.LongNames;
+import dev.switchyard.core.block.Packer;
 import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.core.partition.IdentityLookup.Search;
 import dev.switchyard.core.refusal.BatchRefusals;
@@ -55,9 +56,12 @@ final class Admission {
     private long latestNanos;
     private boolean closed;
 
+    /** For the runs that come unprepared. */
+    private PreparedRun own;
+
     // The run being judged.
     private ScannedRun run;
-    private Fingerprints fingerprints = new Fingerprints();
+    private Fingerprints fingerprints;
     private boolean[] valid = new boolean[256];
     private int[] kept = new int[256];
     private boolean[] inTime = new boolean[256];
@@ -84,7 +88,9 @@ final class Admission {
         held = new HeldTenants(settings);
         longNames = new LongNames(key);
         block = new BlockWriter(key, longNames);
-        run = new ScannedRun(key);
+        own = new PreparedRun(key);
+        run = own.scanned;
+        fingerprints = own.fingerprints;
         backfill = new BackfillWriter(key);
         identities.dropClaims(); // The barrier has voided every batch that an earlier leader left unapplied.
     }
@@ -100,15 +106,15 @@ final class Admission {
     @Nullable
     Verdicts judge(
             Bytes events,
+            @Nullable PreparedRun prepared,
             long logTimeS,
             long realTimeMs,
             Intake intake,
             Verdict ifLate,
             @Nullable Search finished,
             Draft draft) {
-        fingerprints.clear();
-        run.scan(events, fingerprints);
-        earlierKeys.fingerprint(events, fingerprints);
+        read(events, prepared);
+
         if (fingerprints.size() > valid.length) {
             valid = new boolean[2 * fingerprints.size()];
             kept = new int[valid.length];
@@ -140,12 +146,23 @@ final class Admission {
         }
         identities.claim(fingerprints, inTime, remembered);
         acceptNew(codes, draft);
-        keepAccepted(codes, unopened);
+        keepAccepted(codes, unopened, prepared == null ? Packer.AT_ONCE : prepared.packer);
         if (intake != Intake.LATE_LIST) {
             refusals.addUntimely(codes, run::reread, logTimeS);
         }
         return new Verdicts(
                 Verdicts.Outcome.JUDGED, logTimeS, codes, anyHeldBack ? explainHeldBack(codes) : parking.turnedAway());
+    }
+
+    private void read(Bytes events, @Nullable PreparedRun prepared) {
+        if (prepared == null) {
+            own.read(events, Packer.AT_ONCE);
+        }
+        PreparedRun read = Objects.requireNonNullElse(prepared, own);
+        run = read.scanned;
+        fingerprints = read.fingerprints;
+        fingerprints.truncate(run.count()); // One that has waited for the disk has been here before.
+        earlierKeys.fingerprint(events, fingerprints);
     }
 
     /** Takes the newest epoch of the log, which holds for all events after it. */
@@ -230,7 +247,7 @@ final class Admission {
             } else if (isHeldBack(i)) {
                 verdict = Verdict.UNKNOWN;
                 anyHeldBack = true;
-            } else if (time >= unopenedNanos && !parking.tryTake(run.reread(i), i)) {
+            } else if (time >= unopenedNanos && !parking.tryTake(run, i)) {
                 verdict = Verdict.UNKNOWN;
             } else {
                 verdict = Verdict.ACCEPTED;
@@ -267,7 +284,7 @@ final class Admission {
     }
 
     /** Puts each event that counts in its block. Those whose window has not opened are parked. */
-    private void keepAccepted(byte[] codes, long unopenedNanos) {
+    private void keepAccepted(byte[] codes, long unopenedNanos, Packer packer) {
         long[] timesNanos = run.timesNanos();
         int count = 0;
         for (int i = 0; i < codes.length; i++) {
@@ -275,20 +292,21 @@ final class Admission {
             if (codes[i] == Verdict.ACCEPTED.code() && !early) {
                 kept[count++] = i;
             } else if (codes[i] == Verdict.ACCEPTED.code()) {
-                park(run.reread(i));
+                park(i);
             } else if (codes[i] == Verdict.ADJUSTED.code()) {
-                backfill.add(run.reread(i), fingerprints);
+                backfill.add(run, i);
             } else if (inTime[i] && early) {
                 parking.giveBack(run.reread(i));
             }
         }
-        block.add(run, kept, count);
+        block.addLater(run, kept, count, packer);
     }
 
-    private void park(EventReader event) {
+    private void park(int index) {
+        EventReader event = run.reread(index);
         long opensAtS = Window.containing(settings.smallestS(), event.timeS()).startS();
         BlockWriter waiting = parked.computeIfAbsent(opensAtS, startS -> new BlockWriter(key));
-        waiting.add(event, fingerprints);
+        waiting.addChecked(run, index);
         parkedBytes += event.length();
     }
 
@@ -296,8 +314,10 @@ final class Admission {
     void shrink() {
         block.shrink();
         refusals.shrink();
-        run = new ScannedRun(key);
-        fingerprints = new Fingerprints();
+        own = new PreparedRun(key);
+        run = own.scanned;
+        fingerprints = own.fingerprints;
+
         valid = new boolean[0];
         kept = new int[0];
         inTime = new boolean[0];
@@ -307,12 +327,22 @@ final class Admission {
 
     /** How large the next batch is so far. */
     int bytes() {
-        return block.bytes() + parkedBytes + backfill.weightBytes() + refusals.bytes();
+        return block.bytes() + otherBytes();
+    }
+
+    /** The same, without counting a run that a packer has yet to pack by its length. */
+    int packedBytes() {
+        block.finishPacking();
+        return bytes();
+    }
+
+    private int otherBytes() {
+        return parkedBytes + backfill.weightBytes() + refusals.bytes();
     }
 
     /** How large it can turn out, once its columns are packed. */
     int mostBytes() {
-        return bytes() + block.wideningBytes();
+        return block.mostBytes() + otherBytes();
     }
 
     long parkingTableBytes() {

@@ -1,8 +1,8 @@
 package dev.switchyard.core.partition;
 
 import dev.switchyard.core.block.BlockWriter;
-import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.protocol.EventReader;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +20,10 @@ final class BackfillWriter {
         this.key = key;
     }
 
-    void add(EventReader event, Fingerprints fingerprints) {
+    void add(ScannedRun run, int index) {
+        EventReader event = run.reread(index);
         block = block == null ? new BlockWriter(key) : block;
-        block.add(event, fingerprints);
+        block.addChecked(run, index);
         earliestS = Math.min(earliestS, event.timeS());
         bytes += event.length();
     }

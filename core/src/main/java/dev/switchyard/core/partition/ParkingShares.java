@@ -1,5 +1,6 @@
 package dev.switchyard.core.partition;
 
+import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -54,8 +55,7 @@ final class ParkingShares {
         }
     }
 
-    /** @param index the event's place in its run */
-    boolean tryTake(EventReader event, int index) {
+    boolean tryTake(ScannedRun run, int index) {
         if (!measured) {
             measured = true;
             long usedBytes = room.usedBytes().getAsLong();
@@ -65,6 +65,7 @@ final class ParkingShares {
         if (!counting) {
             return true;
         }
+        EventReader event = run.reread(index);
         String tenant = event.tenant();
         if (byTenant.getOrDefault(tenant, 0L) + 2L * event.length() > freeBytes) {
             turnAway(tenant, index);

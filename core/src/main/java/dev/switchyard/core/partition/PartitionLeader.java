@@ -8,6 +8,7 @@ import dev.switchyard.core.partition.PartitionEntry.Batch;
 import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.protocol.ByteRate;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.MalformedException;
@@ -33,6 +34,10 @@ public final class PartitionLeader {
     private static final int MAX_HINT_BYTES = 1024 * 1024;
 
     private static final int MAX_UNAPPLIED_BYTES = 6 * 1024 * 1024;
+
+    /** A fast log may have more in flight: what it applies in this time. That is twice what gateways send ahead. */
+    private static final long UNAPPLIED_MS = 200;
+
     private static final int MAX_UNAPPLIED_BATCHES = 64;
     private static final int SPARE_LISTS = 4;
     private static final int MAX_UNRECORDED_BACKFILLS = 1024;
@@ -59,6 +64,7 @@ public final class PartitionLeader {
     private Draft draft = new Draft(0, new Fingerprints());
     private final ArrayDeque<Fingerprints> spareLists = new ArrayDeque<>();
     private long inFlightBytes;
+    private final ByteRate rate = new ByteRate();
     private final BatchTimer timer = new BatchTimer();
     private final BufferUse buffers = new BufferUse();
 
@@ -89,21 +95,34 @@ public final class PartitionLeader {
      * @return null, unless the run must wait for the disk
      */
     public @Nullable Deferred submit(Bytes run, long realTimeMs, long nowMs, Consumer<Verdicts> reply) {
-        return judge(run, Intake.LIVE, null, realTimeMs, nowMs, reply);
+        return judge(run, null, Intake.LIVE, null, realTimeMs, nowMs, reply);
     }
 
     /** While adjustments lag far, only the events that would be backfilled wait. */
     public @Nullable Deferred submit(Bytes run, Intake intake, long realTimeMs, long nowMs, Consumer<Verdicts> reply) {
-        return judge(run, intake, null, realTimeMs, nowMs, reply);
+        return submit(run, null, intake, realTimeMs, nowMs, reply);
+    }
+
+    /** @param prepared has read this run, or is null */
+    public @Nullable Deferred submit(
+            Bytes run,
+            @Nullable PreparedRun prepared,
+            Intake intake,
+            long realTimeMs,
+            long nowMs,
+            Consumer<Verdicts> reply) {
+        return judge(run, prepared, intake, null, realTimeMs, nowMs, reply);
     }
 
     /** As {@link #submit}, for a run whose search has ended. */
     public @Nullable Deferred resume(Deferred waited, long realTimeMs, long nowMs) {
-        return judge(waited.run(), waited.intake(), waited.search(), realTimeMs, nowMs, waited.reply());
+        return judge(
+                waited.run(), waited.prepared(), waited.intake(), waited.search(), realTimeMs, nowMs, waited.reply());
     }
 
     private @Nullable Deferred judge(
             Bytes run,
+            @Nullable PreparedRun prepared,
             Intake intake,
             IdentityLookup.@Nullable Search finished,
             long realTimeMs,
@@ -113,7 +132,7 @@ public final class PartitionLeader {
             reply.accept(Verdicts.of(Outcome.NOT_LEADER));
         } else if (run.length() > EventFormat.MAX_RUN_BYTES) {
             reply.accept(Verdicts.of(Outcome.MALFORMED));
-        } else if (catchingUp || isBackedUp()) {
+        } else if (catchingUp || isBackedUp(nowMs)) {
             reply.accept(Verdicts.of(Outcome.OVERLOADED));
         } else {
             if (admission.mostBytes() + 3L * run.length() > MAX_BATCH_BYTES) {
@@ -121,9 +140,10 @@ public final class PartitionLeader {
             }
             buffers.note(run.array().length);
             try {
-                Verdicts verdicts = admission.judge(run, timeS, realTimeMs, intake, ifLate(intake), finished, draft);
+                Verdicts verdicts =
+                        admission.judge(run, prepared, timeS, realTimeMs, intake, ifLate(intake), finished, draft);
                 if (verdicts == null) {
-                    return new Deferred(admission.search(), run, intake, reply);
+                    return new Deferred(admission.search(), run, prepared, intake, reply);
                 }
                 // That the log has split is, like a verdict, true only once the batches before it are valid.
                 draft.await(verdicts, nowMs, reply);
@@ -144,7 +164,7 @@ public final class PartitionLeader {
             reply.accept(Verdicts.of(Outcome.NOT_LEADER));
         } else if (run.records().length() > EventFormat.MAX_RUN_BYTES) {
             reply.accept(Verdicts.of(Outcome.MALFORMED));
-        } else if (isBackedUp()) {
+        } else if (isBackedUp(nowMs)) {
             reply.accept(Verdicts.of(Outcome.OVERLOADED));
         } else {
             if (admission.mostBytes() >= FULL_BATCH_BYTES) {
@@ -161,8 +181,9 @@ public final class PartitionLeader {
         return admission != null;
     }
 
-    private boolean isBackedUp() {
-        return inFlightBytes > MAX_UNAPPLIED_BYTES || inFlight.size() >= MAX_UNAPPLIED_BATCHES;
+    private boolean isBackedUp(long nowMs) {
+        return inFlightBytes > Math.max(MAX_UNAPPLIED_BYTES, rate.bytesIn(UNAPPLIED_MS, nowMs))
+                || inFlight.size() >= MAX_UNAPPLIED_BATCHES;
     }
 
     private Verdict ifLate(Intake intake) {
@@ -235,7 +256,7 @@ public final class PartitionLeader {
     private void append(Admission judged, @Nullable Advance advance, long nowMs) {
         Draft full = draft;
         draft = new Draft(full.number + 1, spareLists.isEmpty() ? new Fingerprints() : spareLists.pop());
-        full.bytes = judged.bytes();
+        full.bytes = judged.packedBytes();
         full.appendedAtMs = nowMs;
         timer.appended(nowMs);
         inFlight.add(full);
@@ -303,6 +324,7 @@ public final class PartitionLeader {
             if (valid) {
                 Draft done = inFlight.remove();
                 inFlightBytes -= done.bytes;
+                rate.add(done.bytes, done.appendedAtMs);
                 recycle(done.fingerprints);
                 done.confirm();
             } else {

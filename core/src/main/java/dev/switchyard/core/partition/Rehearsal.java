@@ -95,7 +95,7 @@ public final class Rehearsal {
         Admission judging = resend ? admissionUnder(key) : admission;
         Draft draft = new Draft(0, new Fingerprints());
         Verdicts verdicts =
-                judging.judge(sample.bytes(), timeS, timeS * 1000, Intake.LIVE, Verdict.TOO_LATE, null, draft);
+                judging.judge(sample.bytes(), null, timeS, timeS * 1000, Intake.LIVE, Verdict.TOO_LATE, null, draft);
         judging.takeBatch(0, 0, 0, 0, null);
 
         admission = resend ? admissionUnder(OTHER_KEY) : admission;

@@ -139,7 +139,7 @@ class LongNamesTest {
 
     private Verdicts judge(Bytes run, Verdict ifLate) {
         Draft draft = new Draft(0, new Fingerprints());
-        Verdicts verdicts = admission.judge(run, logTimeS, logTimeS * 1000, Intake.BACKFILL, ifLate, null, draft);
+        Verdicts verdicts = admission.judge(run, null, logTimeS, logTimeS * 1000, Intake.BACKFILL, ifLate, null, draft);
         admission.takeBatch(0, 0, 0, 0, null);
         return Objects.requireNonNull(verdicts);
     }

@@ -86,7 +86,8 @@ final class EventScanner extends ValueScanner {
         mayHoldEvent = false;
         int at = from;
         do {
-            at = skipSpace(member(skipSpace(at + 1)));
+            at = member(array[at + 1] == '"' ? at + 1 : skipSpace(at + 1));
+            at = array[at] == ',' ? at : skipSpace(at);
         } while (at < limit && array[at] == ',');
         boolean plain = at < limit
                 && array[at] == '}'

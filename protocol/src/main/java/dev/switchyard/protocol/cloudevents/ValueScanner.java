@@ -116,17 +116,6 @@ class ValueScanner {
 
     /** The first quote, backslash, control character or byte outside ASCII. */
     final int plainEnd(int from) {
-        long found = JsonScanner.specials(fixedAt(json, from));
-        long next = JsonScanner.specials(fixedAt(json, from + Long.BYTES));
-        if ((found | next) == 0) {
-            return longPlainEnd(from + 2 * Long.BYTES);
-        }
-        // Without a branch, since names are as often just over a word long as just under.
-        int first = Words.first(found);
-        return from + first + (Words.first(next) & -(first >>> 3));
-    }
-
-    private int longPlainEnd(int from) {
         byte[] text = json;
         int at = from;
         long found = JsonScanner.specials(fixedAt(text, at));

@@ -7,6 +7,7 @@ import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.partition.Deferred;
 import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.PartitionLeader;
+import dev.switchyard.core.partition.PreparedRun;
 import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Timeline;
@@ -62,13 +63,14 @@ final class Leadership implements CommitLine.Subscriber {
         poll();
     }
 
-    void submit(Bytes events, Intake intake, Consumer<Verdicts> sender) {
+    void submit(Bytes events, @Nullable PreparedRun prepared, Intake intake, Consumer<Verdicts> sender) {
         Consumer<Verdicts> reply = unanswered.admit(sender);
         if (reply == null) {
             return;
         }
         runs.add(() -> judge(
-                () -> leader.submit(events, intake, node.timeline().guessRealTimeMs(), Loop.nowMs(), reply), reply));
+                () -> leader.submit(events, prepared, intake, node.timeline().guessRealTimeMs(), Loop.nowMs(), reply),
+                reply));
     }
 
     void keep(RefusalRun run, Consumer<Verdicts> sender) {

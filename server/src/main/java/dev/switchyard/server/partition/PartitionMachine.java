@@ -6,6 +6,7 @@ import dev.switchyard.core.partition.Inheritance;
 import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.partition.PartitionState;
+import dev.switchyard.core.partition.PreparedRun;
 import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
@@ -411,7 +412,7 @@ final class PartitionMachine implements ReplicatedMachine {
         return new LocalLog(partition, current.state, replica, loop, node.readers());
     }
 
-    void submit(Bytes events, Intake intake, Consumer<Verdicts> reply) {
+    void submit(Bytes events, @Nullable PreparedRun prepared, Intake intake, Consumer<Verdicts> reply) {
         long cameMs = Loop.nowMs();
         loop.execute(() -> {
             longestQueuedMs.accumulateAndGet(Loop.nowMs() - cameMs, Math::max);
@@ -419,7 +420,7 @@ final class PartitionMachine implements ReplicatedMachine {
             if (leading == null) {
                 reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
             } else {
-                leading.submit(events, intake, reply);
+                leading.submit(events, prepared, intake, reply);
             }
         });
     }

@@ -9,6 +9,7 @@ import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.ParkingRoom;
+import dev.switchyard.core.partition.PreparedRun;
 import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
@@ -120,6 +121,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
     private final Inheritance inheritance;
 
     private final Shared shared;
+    private final RunHelpers helpers;
     private final List<Loop> loops;
     private final ExecutorService readers = Pools.start("log-reader");
     private final ExecutorService background = Pools.start("identities");
@@ -149,6 +151,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
 
         Charter charter = config.charter();
         IdentityKey key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
+        helpers = new RunHelpers(key, CORES);
         TimelineFeed timeline = new TimelineFeed(config.self().name(), wall, link::latestRealTimeMs);
         inheritance = new Inheritance(charter, ledger::inheritedThroughS);
         AtomicInteger leading = new AtomicInteger();
@@ -253,7 +256,11 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
         long askedMs = Loop.nowMs();
         gauge.asked(partition, bytes);
         CompletableFuture<Verdicts> reply = new CompletableFuture<>();
-        machine.submit(events, isFull(partition) ? Intake.RESENDS_ONLY : intake, verdicts -> {
+        PreparedRun prepared = helpers.prepare(partition, events);
+        machine.submit(events, prepared, isFull(partition) ? Intake.RESENDS_ONLY : intake, verdicts -> {
+            if (prepared != null) {
+                helpers.answered(prepared, verdicts.outcome());
+            }
             heldBytes.addAndGet(-bytes);
             // A log that is full is not slow, and moving its leader would not help.
             if (verdicts.outcome() == Verdicts.Outcome.JUDGED || verdicts.outcome() == Verdicts.Outcome.NO_ROOM) {
@@ -413,6 +420,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
     @Override
     public void close() {
         loops.forEach(Loop::close);
+        helpers.close();
         readers.shutdownNow();
         background.shutdownNow();
         syncer.shutdownNow();
