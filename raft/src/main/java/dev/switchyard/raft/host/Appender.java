@@ -25,7 +25,7 @@ import org.apache.ratis.util.LifeCycle;
 
 /**
  * Keeps one follower's log equal to its leader's. Unlike Ratis's own appenders it has no thread: whoever appends, or
- * receives a reply, sends what is next. One request with entries is out at a time, so a busy follower gets larger ones.
+ * receives a reply, sends what is next. Its {@link Pipeline} says how many requests with entries may be out.
  * The host's tick sends heartbeats, so those for one node leave together.
  */
 final class Appender extends LogAppenderBase {
@@ -38,12 +38,12 @@ final class Appender extends LogAppenderBase {
     private final ReplicaId followerId;
 
     private final long term;
+    private final Pipeline pipeline = new Pipeline();
     private volatile boolean running;
 
     /** Whether it is unknown where the follower's log matches ours, so that entries would likely be wasted. */
     private boolean probing;
 
-    private boolean sendingEntries;
     private int openHeartbeats;
     private long lastSentNs;
     private volatile long lastAnsweredNs = System.nanoTime();
@@ -162,7 +162,7 @@ final class Appender extends LogAppenderBase {
     }
 
     private void heartbeat() {
-        if (!sendingEntries && !isInLog(follower.getNextIndex())) {
+        if (pipeline.isEmpty() && !isInLog(follower.getNextIndex())) {
             // The follower holds our snapshot only if it has the entry that the snapshot ends with.
             follower.setNextIndex(engine.snapshots().last().index() + 1);
             probing = true;
@@ -173,11 +173,11 @@ final class Appender extends LogAppenderBase {
 
     @Override
     public synchronized void notifyLogAppender() {
-        long next = follower.getNextIndex();
-        if (probing || sendingEntries || !isRunning() || next > lastToSend() || !isInLog(next)) {
+        long next = pipeline.nextToSend(follower.getNextIndex());
+        if (probing || next < 0 || !isRunning() || next > lastToSend() || !isInLog(next)) {
             return;
         }
-        sendingEntries = true;
+        pipeline.begin();
         if (engine.log().isCached(next)) {
             sendEntries(next);
         } else {
@@ -264,6 +264,10 @@ final class Appender extends LogAppenderBase {
                 entries);
         long sentNs = System.nanoTime();
         lastSentNs = sentNs;
+        // Catching up from the disk stays within the limits on bulk copies.
+        if (hasEntries && engine.log().isCached(next)) {
+            pipeline.allowFrom(next + entries.size());
+        }
         return self.fence()
                 .call(engine, followerId, Peers.APPEND, hasEntries ? Peers.PATIENT : Peers.PROMPT, request.encode())
                 .thenApply(AppendReply::decode)
@@ -278,6 +282,7 @@ final class Appender extends LogAppenderBase {
     }
 
     private synchronized void noteRoundTrip(long ns) {
+        pipeline.noteRoundTrip(ns);
         if (ns < OwnLink.QUICK_NS) {
             onceQuick = true;
         }
@@ -288,20 +293,20 @@ final class Appender extends LogAppenderBase {
     }
 
     private synchronized void onFailure(boolean hadEntries) {
-        settle(hadEntries);
+        settle(hadEntries, false);
         probing = true;
     }
 
-    private void settle(boolean hadEntries) {
+    private void settle(boolean hadEntries, boolean succeeded) {
         if (hadEntries) {
-            sendingEntries = false;
+            pipeline.end(succeeded);
         } else {
             openHeartbeats--;
         }
     }
 
     private synchronized void onReply(long first, int count, AppendReply reply) {
-        settle(count > 0);
+        settle(count > 0, reply.result() == AppendResult.SUCCESS);
         diskLow = reply.diskLow();
         if (!isRunning()) {
             return;
@@ -313,8 +318,10 @@ final class Appender extends LogAppenderBase {
         }
         follower.updateLastRpcResponseTime();
         lastAnsweredNs = System.nanoTime();
-        if (sendingEntries || first != follower.getNextIndex()) {
-            return; // A heartbeat that entries have overtaken.
+        boolean addsEntries =
+                count > 0 && reply.result() == AppendResult.SUCCESS && first + count > follower.getNextIndex();
+        if (!addsEntries && (first != follower.getNextIndex() || (count == 0 && !pipeline.isEmpty()))) {
+            return; // Other entries have overtaken it, or were to go before it.
         }
         if (reply.result() == AppendResult.SUCCESS) {
             onMatch(first, count, reply.commit());

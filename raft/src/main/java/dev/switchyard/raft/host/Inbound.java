@@ -11,7 +11,9 @@ import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
@@ -38,9 +40,12 @@ final class Inbound {
     /** Ratis compares a request with the log under its lock, but appends outside it. */
     private final ReentrantLock appending = new ReentrantLock();
 
+    private final Semaphore turns = new Semaphore(Pipeline.MOST_REQUESTS);
+    private final AtomicReference<CompletableFuture<Void>> lastTurn =
+            new AtomicReference<>(CompletableFuture.completedFuture(null));
+
     private @Nullable ReplicaId headerFrom;
     private RaftRpcRequestProto header = RaftRpcRequestProto.getDefaultInstance();
-    private CompletableFuture<?> lastEntries = CompletableFuture.completedFuture(null);
     private volatile long heardNs = System.nanoTime() - TimeUnit.HOURS.toNanos(1);
     private volatile long leaderCommit = RaftLog.INVALID_LOG_INDEX;
     private volatile long givenUpAtNs = heardNs;
@@ -67,6 +72,26 @@ final class Inbound {
                     },
                     CompletableFuture.delayedExecutor(FULL_DISK_WAIT_MS, TimeUnit.MILLISECONDS, workers));
         }
+        return request.entries().isEmpty() ? handOver(request) : handOverInTurn(request);
+    }
+
+    /** A distant leader sends more before the last are synced. */
+    private CompletableFuture<AppendReply> handOverInTurn(AppendRequest request) {
+        if (!turns.tryAcquire()) {
+            throw new RpcException(Kind.FAILED, "earlier entries are still being written");
+        }
+        CompletableFuture<Void> over = new CompletableFuture<>();
+        CompletableFuture<Void> earlier = lastTurn.getAndSet(over);
+        CompletableFuture<AppendReply> reply = earlier.isDone()
+                ? HostContext.attempt(() -> handOver(request))
+                : earlier.thenComposeAsync(done -> lockAndAppend(request), workers);
+        return reply.whenComplete((answer, failure) -> {
+            turns.release();
+            over.complete(null);
+        });
+    }
+
+    private CompletableFuture<AppendReply> handOver(AppendRequest request) {
         DivisionInfo info = engine.division().getInfo();
         // A vote or a change of term syncs a file, which a network thread must not wait for.
         boolean settled = info.isFollower() && info.getCurrentTerm() == request.term() && info.getLeaderId() != null;
@@ -101,14 +126,7 @@ final class Inbound {
     }
 
     private CompletableFuture<AppendReply> appendLocked(AppendRequest request) {
-        boolean hasEntries = !request.entries().isEmpty();
-        if (hasEntries && !lastEntries.isDone()) {
-            throw new RpcException(Kind.FAILED, "earlier entries are still being written");
-        }
         var reply = HostContext.attempt(() -> engine.asFollower().appendEntriesAsync(forRatis(request)));
-        if (hasEntries) {
-            lastEntries = reply;
-        }
         return reply.thenApply(answer -> noted(request, answer));
     }
 

@@ -11,8 +11,9 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults drawn from a seed while appends are in flight. {@code -Dfaults=N -Dseed=N} give a longer or another run. */
 class RandomFaultsTest {
@@ -27,11 +28,15 @@ class RandomFaultsTest {
     private List<String> members = ABC;
     private int sent;
 
-    @Test
-    void allReplicasEndWithOneLogThatHoldsEveryAcknowledgedEntry() throws IOException {
-        try (Hosts hosts = new Hosts(root).found()) {
-            hosts.start("d");
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20})
+    void allReplicasEndWithOneLogThatHoldsEveryAcknowledgedEntry(int roundTripMs) throws IOException {
+        try (Hosts hosts = new Hosts(root)) {
+            NODES.forEach(name -> hosts.delay(name, roundTripMs));
+            hosts.found().start("d");
             for (int round = 0; round < Integer.getInteger("faults", 10); round++) {
+                // Enough round trips for a new leader to know that its followers are distant.
+                hosts.append(roundTripMs == 0 ? 0 : 25, 100);
                 sendWithoutWaiting(hosts);
                 injectFault(hosts, members.get(random.nextInt(3)));
                 hosts.append(1, 100);
