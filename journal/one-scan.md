@@ -36,6 +36,7 @@ Most of the 140 bytes are free text, which nothing compresses, so the aim of hal
 | Usual pieces and ids' prefixes left out; one loop for all columns | 163 | 201 | 22 | 44 | 66 | 38.1 |
 
 A later set had a sum of 495 before and 486 after for the first three columns. Trying the lead that followed last time, with a quicker table of words, took judging from 215 to 192.
+In two last sets, copying a short text as four words took decoding and judging together from 439 to 418. A loop for each column gave 416, and was not kept.
 
 With helpers and without, two clusters that began with one log worked off a backlog side by side. They carried 2.48M and 1.89M events a second, at 2.36 and 2.44 CPU-seconds a million.
 
@@ -51,6 +52,7 @@ It is the largest step left for Meterline.
 | Expecting the last event's keys ([a patch](one-scan/expected-keys.patch)) | Decoding 217 against 208; varied, 798 against 727 |
 | Finding a string's end 16 bytes at a time, without a branch | 208 against 209; varied, 727 against 673 |
 | `Unsafe` for words | 237 against 223, and 211 against 211 |
+| A loop of its own for each kind of name's hashes | Judging 209 against 201 |
 | Higher limits for inlining | 214 against 212 |
 
 ## Wrong guesses

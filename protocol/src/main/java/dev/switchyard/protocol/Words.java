@@ -69,7 +69,9 @@ public final class Words {
         if (length > COPY_SLACK || offset > from.length - COPY_SLACK) {
             System.arraycopy(from, offset, to, at, length);
         } else {
-            System.arraycopy(from, offset, to, at, COPY_SLACK); // A constant length needs no branch.
+            for (int done = 0; done < COPY_SLACK; done += Long.BYTES) { // A constant length needs no branch.
+                Encoder.putFixedAt(to, at + done, Decoder.fixedAt(from, offset + done));
+            }
         }
     }
 
