@@ -23,6 +23,9 @@ final class Succession {
     /** Later, too much of this replica's loading would be in vain. */
     private static final int ASSIGNED_LEADERS_TICKS = 15;
 
+    /** Or the node that is ready a moment sooner would get every group, and work off the senders' backlog alone. */
+    private static final int KEPT_TICKS = 25;
+
     private final Engine engine;
     private final AtomicBoolean asking = new AtomicBoolean();
     private volatile int idleTicks;
@@ -35,9 +38,12 @@ final class Succession {
         idleTicks = isIdleLeader() ? idleTicks + 1 : 0;
         int patience =
                 engine.loading().isPrepared() ? REPLAY_TICKS : engine.inbound().wasEverLed() ? 0 : FIRST_LOAD_TICKS;
-        boolean overdue = idleTicks > patience;
         boolean first = idleTicks > 0 && !engine.inbound().wasEverLed();
-        if ((overdue || first) && asking.compareAndSet(false, true)) {
+        boolean keeps = first
+                && idleTicks <= KEPT_TICKS
+                && Elections.isAssigned(engine.replica().group(), engine.report());
+        boolean overdue = idleTicks > patience;
+        if ((overdue || first) && !keeps && asking.compareAndSet(false, true)) {
             followers(engine)
                     .thenCompose(reports -> choose(reports.stream()
                             .filter(peer ->

@@ -87,6 +87,23 @@ class LoadingTest {
         assertThat(Loops.nowMs() - beganMs).isGreaterThanOrEqualTo(1_500);
     }
 
+    @Test
+    void anAssignedLeaderKeepsItsGroupFromAFollowerThatHasLoadedAMomentSooner() throws IOException {
+        hosts.stopAll();
+        CompletableFuture<Void> othersLoaded = release.copy();
+        ABC.forEach(
+                name -> hosts.hindrances(name).preparation = (name.equals(assigned()) ? release : othersLoaded)::join);
+        long beganMs = Loops.nowMs();
+        hosts.start(assigned());
+        startAllButTheAssigned();
+        await("it is elected", () -> assigned().equals(hosts.status(assigned()).leader()));
+
+        othersLoaded.complete(null);
+
+        assertThat(hosts.leader()).isNotEqualTo(assigned());
+        assertThat(Loops.nowMs() - beganMs).isGreaterThan(4_500);
+    }
+
     private String assigned() {
         return ABC.get(Math.floorMod(hosts.group.value(), ABC.size()));
     }
