@@ -1,5 +1,6 @@
 package dev.switchyard.server.http;
 
+import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Executor;
@@ -7,7 +8,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * New connections that wait for their handshake on one network thread. A few begin in each turn, newest first: in order
+ * New connections that wait on one network thread for their handshake, or for their first body to be read. A few begin in each turn, newest first: in order
  * of arrival, a rush would have every client give up just before its turn, and the node would serve nobody.
  */
 final class HandshakeQueue {
@@ -26,6 +27,11 @@ final class HandshakeQueue {
     HandshakeQueue(Executor nextTurn, LongSupplier clockNs) {
         this.nextTurn = nextTurn;
         this.clockNs = clockNs;
+    }
+
+    /** A task that is merely queued would run before the next read. */
+    static HandshakeQueue on(EventLoop loop) {
+        return new HandshakeQueue(task -> loop.schedule(task, 1, TimeUnit.MILLISECONDS), System::nanoTime);
     }
 
     void enter(Runnable begin, Runnable close) {

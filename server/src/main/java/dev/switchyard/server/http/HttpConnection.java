@@ -202,7 +202,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (response.status() == 429) {
             welcomeNs = System.nanoTime() + LEAST_AWAY_NS;
         }
-        boolean keepAlive = !exchange.isHopeless() && HttpUtil.isKeepAlive(exchange.head());
+        // Closing over an unread body could lose the reply.
+        boolean dismissed = response.status() == 429
+                && exchange.sendsEvents()
+                && !exchange.isShed()
+                && waiting.isEmpty()
+                && home != null
+                && home.dismissesOneMore();
+        boolean keepAlive = !dismissed && !exchange.isHopeless() && HttpUtil.isKeepAlive(exchange.head());
         ReplyWriter writer = new ReplyWriter(context, exchange, response, replies, () -> allow(limits.stall()));
         metrics.countRequest(exchange.routePath(), writer.status());
         writer.write(keepAlive, () -> next(context));
@@ -217,7 +224,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         context.deregister()
                 .addListener(left -> to.loop.register(context.channel()).addListener(joined -> {
                     if (joined.isSuccess()) {
-                        next(context);
+                        to.newcomers.enter(() -> next(context), context::close);
                     } else {
                         channelInactive(context);
                     }

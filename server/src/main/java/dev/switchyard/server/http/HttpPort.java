@@ -84,7 +84,7 @@ public final class HttpPort implements AutoCloseable {
                             return;
                         }
                         channels.add(channel);
-                        lobbies.computeIfAbsent(channel.eventLoop(), HttpPort::lobby)
+                        lobbies.computeIfAbsent(channel.eventLoop(), HandshakeQueue::on)
                                 .enter(() -> begin.accept(channel), channel::close);
                     }
                 });
@@ -102,11 +102,6 @@ public final class HttpPort implements AutoCloseable {
                 channel.close();
             }
         }
-    }
-
-    /** A task that is merely queued would run before the next read. */
-    private static HandshakeQueue lobby(EventLoop loop) {
-        return new HandshakeQueue(task -> loop.schedule(task, 1, TimeUnit.MILLISECONDS), System::nanoTime);
     }
 
     public int listen(String host, int port, ConnectionLimit shared) {

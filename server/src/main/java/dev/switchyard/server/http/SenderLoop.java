@@ -20,7 +20,13 @@ final class SenderLoop {
     /** Fewer senders may each be waiting for an answer before they go on, and would only be slowed. */
     private static final int PACED_FROM_REQUESTS = 16;
 
+    private static final long DISMISSAL_GAP_NS = TimeUnit.MILLISECONDS.toNanos(40);
+
     final EventLoop loop;
+    /** With thousands of sockets ready at once, a turn would last for seconds, and nothing would be forwarded or answered. */
+    final HandshakeQueue newcomers;
+
+    private long nextDismissalNs = System.nanoTime();
     private int unanswered;
     private long busyNs;
     private long turnBeganNs;
@@ -29,6 +35,20 @@ final class SenderLoop {
     SenderLoop(ThreadFactory threads) {
         loop = new SingleThreadIoEventLoop(
                 null, threads, executor -> new Paced(NioIoHandler.newFactory().newHandler(executor)));
+        newcomers = HandshakeQueue.on(loop);
+    }
+
+    /**
+     * Whether to close the connection of a sender that is refused. After an outage all of them sit on the node that was back
+     * first, and only a new connection can land on another. Few go at a time, since each costs a handshake.
+     */
+    boolean dismissesOneMore() {
+        long nowNs = System.nanoTime();
+        boolean due = nowNs - nextDismissalNs >= 0;
+        if (due) {
+            nextDismissalNs = Math.max(nextDismissalNs, nowNs - TimeUnit.SECONDS.toNanos(1)) + DISMISSAL_GAP_NS;
+        }
+        return due;
     }
 
     /** Call it on the loop, with 1 when a request is whole and -1 when it has its answer. */
