@@ -53,6 +53,7 @@ final class FakeNode implements AutoCloseable {
     final HeapFiles files = new HeapFiles();
     final MemoryBudget memory = new MemoryBudget(64 << 20, System::currentTimeMillis);
     final RowReads reads = new RowReads(fake(LedgerClient.class), files, memory.account(MemoryBudget.Use.REPLIES));
+    final Turnstile turnstile = new Turnstile(64 << 20, () -> Pressure.NONE);
     final int port;
     final SenderLoops senders = new SenderLoops(0);
 
@@ -79,7 +80,7 @@ final class FakeNode implements AutoCloseable {
                 fake(LedgerClient.class),
                 reads,
                 fake(Gateway.class),
-                new Turnstile(limits.ingestBytes() / 2, () -> Pressure.NONE),
+                turnstile,
                 (events, dropped) -> CompletableFuture.completedFuture(null),
                 fake(ControlClient.class),
                 new NodeMetrics(),
