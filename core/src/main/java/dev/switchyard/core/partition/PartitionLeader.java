@@ -52,6 +52,7 @@ public final class PartitionLeader {
     private final Supplier<Admission> admissions;
     private final NavigableSet<Long> unrecorded;
     private final Log log;
+    private final Distance distance = new Distance();
     private final ArrayDeque<Draft> inFlight = new ArrayDeque<>();
     private long nonce;
     private long barrierDueMs = Long.MIN_VALUE;
@@ -211,8 +212,12 @@ public final class PartitionLeader {
         // Only full batches queue up. Ticks and small batches wait for the last of their kind and grow meanwhile,
         // so a log that is slow is given fewer entries, not more.
         boolean ticks = timeline.timeS() > timeS && applied.timeS() == timeS;
-        boolean events = draft.isAwaited() && inFlight.isEmpty();
+        long freeMs = distance.nextBatchMs(inFlight, nowMs);
+        boolean events = draft.isAwaited() && nowMs >= freeMs;
         long dueMs = ticks || events ? timer.dueMs(cadence) : Long.MAX_VALUE;
+        if (draft.isAwaited() && !events) {
+            dueMs = Math.min(dueMs, freeMs);
+        }
         if (nowMs >= dueMs) {
             if (events) {
                 timer.waited(cadence, nowMs);
@@ -326,6 +331,7 @@ public final class PartitionLeader {
                 inFlightBytes -= done.bytes;
                 rate.add(done.bytes, done.appendedAtMs);
                 recycle(done.fingerprints);
+                distance.committed(done);
                 done.confirm();
             } else {
                 startOver();
