@@ -145,7 +145,7 @@ class ValueScanner {
         }
         keyLength = length;
         keyHead = word & Words.firstBytes(length);
-        return addKey(keyHead * ODD, firstKey) ? colon(from + length + 2) : giveUp();
+        return addKey(keyHead * ODD + length, firstKey) ? colon(from + length + 2) : giveUp();
     }
 
     private int longerKey(int from, int firstKey) {
@@ -173,7 +173,7 @@ class ValueScanner {
     private long readKey(byte[] text, int from, int length) {
         keyLength = length;
         keyHead = fixedAt(text, from) & Words.mask(length);
-        return length <= Long.BYTES ? keyHead * ODD : hashOfLong(text, from, length);
+        return length <= Long.BYTES ? keyHead * ODD + length : hashOfLong(text, from, length);
     }
 
     private boolean addKey(long hash, int firstKey) {
