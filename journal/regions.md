@@ -38,3 +38,4 @@ into each node. Meanwhile its replicas are [voted out](vote-out.md), so a reboot
 - Leaders are spread evenly, not near their senders.
 - A leader hands over from a link that turns slow only if all its followers once answered within 40 ms. Between regions, it falls to control to notice.
 - A read takes 110 to 150 ms, since it goes to the ledger's leader.
+- Handing leaders over is slow between regions. One round of three gave its interval a p99 of 0.9 s. Why was not traced.

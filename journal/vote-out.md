@@ -44,7 +44,7 @@ A is taken back as soon as it answers, and not once it has caught up. A log that
 
 ## What the tests found
 
-- **The gate's simulation passed 40,000 seeds, which proved little.** With the shunning taken out altogether, it lost no entry in 10,000. Its storm is so rough that three traced seeds committed three entries each, and a loss here takes three
+- **The gate's simulation passed 40,000 seeds, which proved little.** With the shunning taken out altogether, it lost no entry in 10,000. Its storm is so rough that traced seeds committed five entries or fewer, and a loss here takes three
   working majorities in a row. A second schedule moves one cut from member to member, often just after a step, and its voters catch up quickly. An invariant on the pledge itself shows a mistake sooner still.
 - **A deadlock,** in 3 of 4,000 seeds. A replica proved its disk but had forgotten its term, and so kept its incarnation to itself. Its peers took no step on such a report, and nobody could raise its term. A proven replica now names its incarnation.
 - **A lost entry,** in 1 of 60,000 seeds of the second schedule. A process was replaced while it vouched, and ran on. Much later its partner got an old disk, reached only that process, and believed it. A process that has heard of its successor now says so in its reports.
@@ -57,6 +57,8 @@ A is taken back as soon as it answers, and not once it has caught up. A log that
 | Holding the partner's log before vouching | 9 | not run |
 | Waiting for the partner before taking A back | 0 | 800 |
 | Checking the file against the boot's record | 0 | 23 |
+
+With all rules, 60,000 seeds of the second schedule and 20,000 of the simulation of moves broke nothing.
 
 ## Not covered
 
