@@ -457,31 +457,31 @@ final class PartitionMachine implements ReplicatedMachine {
         return heldLists;
     }
 
-    /** Has a leader's feeder complete the result. It may never. */
+    /** Has a leader's feeder complete the result. It may never. A deposed one lacks later backfills, so confirm it first. */
     <T> CompletableFuture<T> whenBackfills(BiConsumer<BackfillFeeder, CompletableFuture<T>> await) {
         CompletableFuture<T> recorded = new CompletableFuture<>();
-        // A leader that was deposed while frozen would not know of later backfills.
-        replica.confirmLeading()
-                .thenRunAsync(
-                        () -> {
-                            Leadership leading = leadership;
-                            if (leading != null) {
-                                await.accept(leading.backfills(), recorded);
-                            }
-                        },
-                        loop);
+        loop.execute(() -> {
+            Leadership leading = leadership;
+            if (leading != null) {
+                await.accept(leading.backfills(), recorded);
+            }
+        });
         return recorded;
     }
 
     /** Asks on the loop, once no other replica can know more. */
     <T> CompletableFuture<T> asLeader(BiFunction<PartitionState, DiskIdentityStore, T> question) {
-        return replica.confirmLeading()
-                .thenApplyAsync(
-                        confirmed -> {
-                            Open current = Objects.requireNonNull(open);
-                            return question.apply(current.state, current.identities);
-                        },
-                        loop);
+        return replica.confirmLeading().thenCompose(confirmed -> ask(question));
+    }
+
+    /** For a caller that has confirmed the leader itself. */
+    <T> CompletableFuture<T> ask(BiFunction<PartitionState, DiskIdentityStore, T> question) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    Open current = Objects.requireNonNull(open);
+                    return question.apply(current.state, current.identities);
+                },
+                loop);
     }
 
     CompletableFuture<Void> append(PartitionEntry entry) {

@@ -329,17 +329,12 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
         return machine(partition).requireLogFrom(timeS);
     }
 
-    /** Completes once the ledger has every backfill that is in the partition's log now. It may never. */
-    public CompletableFuture<Void> whenRecorded(int partition) {
-        return whenRecorded(partition, OptionalInt.empty());
-    }
-
-    /** With a bucket, only that one's backfills count. */
+    /** Completes once the ledger has every backfill that is in the partition's log now. It may never. With a bucket, only that one's backfills count. */
     public CompletableFuture<Void> whenRecorded(int partition, OptionalInt bucket) {
         return whenBackfills(partition, (feeder, recorded) -> feeder.whenRecorded(bucket, recorded));
     }
 
-    /** As {@link #whenRecorded(int)}, for all the buckets that are not held. */
+    /** As {@link #whenRecorded}, for all the buckets that are not held. */
     public CompletableFuture<Void> whenPassed(int partition) {
         return whenBackfills(partition, BackfillFeeder::whenPassed);
     }
@@ -355,7 +350,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
     }
 
     public CompletableFuture<LogDue> due(int partition, int logs) {
-        return machine(partition).asLeader((state, identities) -> LogDue.of(state, shared.settings(), logs));
+        return machine(partition).ask((state, identities) -> LogDue.of(state, shared.settings(), logs));
     }
 
     PartitionMachine machine(int partition) {
