@@ -1,0 +1,51 @@
+# An honest `bench`
+
+**Problem.** `bench --load small-senders` cost 8.1 CPU-seconds a million on release 0.4. A review's own generator, with senders as they really are, cost 23.
+Ours had seven spellings of 250 bytes each, sent nothing too late, and read 20 tenants a second. Work on speed would have been tuned to that.
+
+## What the loads are now
+
+| Change | Why this way |
+| --- | --- |
+| 128 made-up programs with 8 spellings each, drawn from the seed | Written-out templates can be learnt by a scanner, and by its author. Another seed gives other spellings. |
+| Free text in half of the spellings: 85% up to 16 words, 2% up to 1,024 | A slice of one long text costs one copy. A fixed set of notes would fit a dictionary. |
+| Each event of a request has its own spelling | As behind a collector. One program's request is tidier, so this errs on the hard side. |
+| 2% too late, 2% of requests again, 30% gzipped, 200 reads a second | The review's generator was not kept, so these shares are worked back from its profile. |
+| `held-out-large` and `held-out-small` | Other seeds, layouts, sizes and shares. They were not run while anything was tuned. |
+
+One run each on release 0.4, on 32 cores whose host was short of CPU, so costs are high. Every total was exact.
+
+| Load | Cost: young, warm | Disk, bytes an event | Ack p50, p99, p99.9, ms | Generator: cost; its part of the p99, ms |
+| --- | --- | --- | --- | --- |
+| `meterline` | 6.4, 4.7 | 159 | 68, 193, 301 | 1.4; 15.5 |
+| with `--tls`, on a quieter host | 7.5, 3.6 | 156 | 67, 118, 162 | 1.4; 4.7 |
+| `small-senders` | 44, 26 | 666 | 70, 176, 232 | 12; 6.9 |
+| `single-events` | 221, 91 | 250 | 50, 86, 116 | 88; 9.8 |
+
+The review's senders wrote 1,080 bytes an event, so theirs were larger than ours.
+
+## Keeping the generator out of the figures
+
+- **Checks ran on the sockets' threads,** under one lock that a check of 1.6 million rows also held. They have a thread of their own now.
+- **Checking one tenant visited every late event** of its window, and those were only folded in while no read was open. With steady reads that is never.
+- **256 connections** bound the rate to 256,000 events for each ack's wait. I guessed that this was 0.4's cap of 3.6M/s. It was not: with 1,500 connections it carried 2.8M/s.
+- **The JDK's HTTP client** cost about 1.7 ms of CPU a read, on four threads. With reads on a Netty loop, the median that `bench` showed for the same nodes fell from 2.7 to 1.4 ms.
+- A reply's results are compared as bytes with those seen before, and parsed only once.
+- **ZGC lost.** On six cores the generator's delay had a p99 of 32 ms with it and 6 with G1, in one run each. It runs on G1 with the nodes' settings.
+- Numbers from tables and draws with no branch gained nothing that 30% of noise would show. The tables stayed because they are less code.
+
+**Not reached:** the generator still costs 0.95 at 2.8M/s, so 10M/s takes about ten cores, and no cluster has yet taken that from it. A third is writing JSON, and a fifth its sockets.
+Its own delay has a p99 of 5 ms or more on a busy host. `bench` prints that, so a run that it spoils shows it.
+
+## One Zipf distribution from many machines
+
+Each copy of `load` had a distribution of its own, so N copies hid a largest tenant N times as large.
+
+| Option | Why not |
+| --- | --- |
+| Each copy sends its buckets' share of one distribution | The largest tenant is 9% of all: 1.8M events/s from one machine at 20M/s. |
+| All send for all, and their tallies are merged | No read could be checked as it comes. |
+| All send for all, under meters of their own | N times the rows. |
+
+So a tenant that would be over an eighth of one copy's load is sliced among several, each under meters of its own, and the rest go by bucket.
+That is about four slices a copy. With 20 copies, the first, second and tenth tenants are within 3% of their shares.
