@@ -14,6 +14,9 @@ A first line such as `[null,` now begins a document, since Jackson finds nothing
 
 **Cost.** On a pipe, the event after a broken line waits for the next line. A sound line between two broken ones can be refused, by its number.
 
-**Left.** A pipe's very first line is sent at once, since it may be the last for long. If the pipe was cut just before a nested event, that one counts, and `send` exits 1.
+**A pipe's first line** was at first still sent at once, since it may be the last for long, so `tail -n +2 events.json | switchyard send -` billed a nested event. It is now doubted like a file's,
+unless the pipe holds nothing more and the line has no indent. That needs no timer. Always waiting for a second line would keep a quiet source's only event until it is too late.
 
-**Tests.** `EventFileTest.anEventInsideAnotherIsNotGivenOutWhereverTheFilesStartIsCut` and its two neighbours.
+**Left.** If a writer gives just that nested line, with no indent, and then pauses, the line counts, and `send` exits 1. Up to the pause, the bytes are those of one sound event.
+
+**Tests.** `EventFileTest.anEventInsideAnotherIsNotGivenOutWhereverTheFilesStartIsCut` and the tests after it.

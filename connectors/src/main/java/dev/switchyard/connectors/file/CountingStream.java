@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Counts the bytes read, for another thread to show. It never asks what is available, which a named pipe cannot say. */
+/** Counts the bytes read, for another thread to show. */
 final class CountingStream extends InputStream {
     private final InputStream in;
     private final AtomicLong count = new AtomicLong();
@@ -29,6 +29,15 @@ final class CountingStream extends InputStream {
         int read = in.read(buffer, offset, length);
         count.addAndGet(Math.max(read, 0));
         return read;
+    }
+
+    @Override
+    public int available() {
+        try {
+            return in.available();
+        } catch (IOException namedPipeCannotSay) {
+            return 0;
+        }
     }
 
     @Override

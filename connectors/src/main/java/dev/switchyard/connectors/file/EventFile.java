@@ -35,8 +35,9 @@ final class EventFile implements Closeable {
 
     private final InputStream text;
     private final boolean isPipe;
+    private final boolean zipped;
     private final Consumer<String> notes;
-    private final NestedLines nested;
+    private final NestedLines nested = new NestedLines();
     private Lines lines;
     private Layout layout = Layout.UNKNOWN;
     /** Only one is tried, or each broken line could have the rest read again. */
@@ -55,10 +56,9 @@ final class EventFile implements Closeable {
     EventFile(InputStream source, @Nullable Path file, Consumer<String> notes) throws IOException {
         this.notes = notes;
         isPipe = file == null;
-        nested = new NestedLines(!isPipe);
         InputStream raw = new BufferedInputStream(source);
         raw.mark(GZIP_MARK.length);
-        boolean zipped = Arrays.equals(raw.readNBytes(GZIP_MARK.length), GZIP_MARK);
+        zipped = Arrays.equals(raw.readNBytes(GZIP_MARK.length), GZIP_MARK);
         raw.reset();
         text = zipped ? new BufferedInputStream(CheckedGzip.open(raw, file)) : raw;
         lines = new Lines(text, 1);
@@ -116,6 +116,8 @@ final class EventFile implements Closeable {
         if (lines.hasEnded()) {
             nested.end(pieces);
             ended = true;
+        } else if (isPipe && !zipped && lines.isDrained()) {
+            nested.pause(pieces);
         }
     }
 

@@ -62,6 +62,10 @@ final class Lines {
                     || IntStream.range(text.offset(), text.end()).anyMatch(at -> text.array()[at] == '"');
         }
 
+        boolean isIndented() {
+            return Character.isWhitespace(text.array()[text.offset()]);
+        }
+
         /** With no indent, as an event on a line of its own does. */
         boolean beginsWithBrace() {
             return text.array()[text.offset()] == '{';
@@ -85,6 +89,11 @@ final class Lines {
 
     boolean hasEnded() {
         return ended;
+    }
+
+    /** Whether all that was written so far has been given out as lines. */
+    boolean isDrained() throws IOException {
+        return start == end && in.available() == 0;
     }
 
     /** Waits for some input. Call it once {@link #next} has no more. */

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * followed by a comma or a closing bracket, so the next line tells.
  */
 final class NestedLines {
-    private boolean doubtsNext;
+    private boolean doubtsNext = true;
     private boolean atStart = true;
 
     private @Nullable Line doubted;
@@ -19,11 +19,6 @@ final class NestedLines {
 
     /** The problem of the line after the doubted one, if that did not decide. */
     private final List<Piece> following = new ArrayList<>();
-
-    /** @param doubtsFirst false for a pipe, whose first line may be its last for a long time */
-    NestedLines(boolean doubtsFirst) {
-        doubtsNext = doubtsFirst;
-    }
 
     /** Call it for each line that is not blank, before anything of that line is given out. */
     void decideBy(Line next, boolean isEvent, List<Piece> pieces) {
@@ -53,6 +48,13 @@ final class NestedLines {
         }
         atStart = false;
         doubtsNext = !isEvent && line.mayBeJson();
+    }
+
+    /** A live pipe's first line may be its last for a long time. Only an indent then speaks against it. */
+    void pause(List<Piece> pieces) {
+        if (doubted != null && doubtedAtStart && !doubted.isIndented()) {
+            giveOut(true, pieces);
+        }
     }
 
     void end(List<Piece> pieces) {

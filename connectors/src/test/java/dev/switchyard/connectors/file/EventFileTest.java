@@ -118,6 +118,37 @@ class EventFileTest {
         }
     }
 
+    /** With some of these lengths, the line ends just where a read does. */
+    @Test
+    void aPipeThatWasCutJustBeforeANestedEventDoesNotGiveThatOut() throws IOException {
+        for (int length : List.of(20, 4095, 4096, 4097, 8192, 16_384)) {
+            String text = "{\"id\":\"" + "n".repeat(length - 10) + "\"}\n}\n";
+            for (byte[] bytes : List.of(text.getBytes(UTF_8), zip(text))) {
+                assertThat(read(new CountingStream(new ByteArrayInputStream(bytes)))
+                                .get(0))
+                        .startsWith("1 the line seems to be inside");
+            }
+        }
+    }
+
+    @Test
+    void anIndentedFirstLineWaitsForTheNextHoweverSlowThePipeIs() throws IOException {
+        assertThat(read(new CountingStream(trickle(("  " + EVENT + "\n}\n").getBytes(UTF_8))))
+                        .get(0))
+                .startsWith("1 the line seems to be inside");
+    }
+
+    @Test
+    @Timeout(30)
+    void aPipesOnlyEventDoesNotWaitForAnother() throws IOException {
+        try (PipedOutputStream writer = new PipedOutputStream();
+                InputStream pipe = new PipedInputStream(writer)) {
+            writer.write((EVENT + "\n").getBytes(UTF_8));
+
+            assertThat(open(pipe, null).next()).map(Piece::problem).containsExactly((String) null);
+        }
+    }
+
     @Test
     void aPipeOfLinesDoesNotGiveOutWhatIsInsideAnEventOfManyLines() throws IOException {
         String text = EVENT + "\n{\"data\":\n" + EVENT + "\n}\n" + EVENT;
