@@ -55,10 +55,13 @@ CROSS JOIN LATERAL (
     SELECT extract(epoch FROM greatest(since, kept_from, 'epoch'))::bigint AS first_s,
         extract(epoch FROM least(until, '9999-01-01Z'))::bigint - missed.window_s AS last_s
 ) AS bounds
--- A span can be decades long, so at most 1,000 of its windows stand for it, with its ends and those that have rows.
--- A query that meets none of them lies inside the span, and gets no rows at all.
+-- Every query of the size pays for each of these windows, and a span can begin in 1970. So only its last 1,000 days are
+-- listed whole, up to a million windows. For the rest stand 1,000 windows, the first, and those that have rows.
 CROSS JOIN LATERAL (
-    SELECT to_timestamp(start_s) AS window_start
+    SELECT to_timestamp(generate_series(
+        last_s, greatest(first_s, last_s - least(1000 * 86400, 1000000 * missed.window_s)), -missed.window_s)) AS window_start
+    UNION ALL
+    SELECT to_timestamp(start_s)
     FROM generate_series(last_s, first_s, -missed.window_s * (1 + abs(last_s - first_s) / missed.window_s / 1000)) AS start_s
     UNION ALL
     SELECT since WHERE since >= kept_from

@@ -53,6 +53,7 @@ class PostgresExpiryTest {
             postgres.sql("UPDATE afresh.missed SET since = '-infinity'");
             CLUSTER.done("sink", "postgres", "--once", "--database", postgres.url(), "--schema", "afresh");
             assertRefusesExpiredPast(postgres, time);
+            assertRefusesEachWindowOfALongSpan(postgres, time);
 
             CLUSTER.done("restate", "--from", time, "--to", time.plusSeconds(4), "--with", "v2");
             CLUSTER.done(sink);
@@ -67,6 +68,16 @@ class PostgresExpiryTest {
             assertThat(postgres.sql("SELECT window_s || ' ' || sum FROM switchyard.known_totals ORDER BY 1"))
                     .containsExactly("2 1", "4 10");
             assertThat(postgres.sql(missed)).containsExactly("2 unrestated");
+        }
+    }
+
+    /** As if the cluster had run for ten days before the sink began. */
+    private static void assertRefusesEachWindowOfALongSpan(Postgres postgres, Instant time) {
+        postgres.sql("UPDATE afresh.missed SET since = since - interval '10 days'");
+        for (int window = 0; window < 3; window++) {
+            String one = "SELECT sum FROM afresh.adjusted_totals WHERE window_s = 2 AND window_start = '%s'"
+                    .formatted(time.minus(Duration.ofDays(5)).plusSeconds(2L * window));
+            assertThatThrownBy(() -> postgres.sql(one)).hasMessageContainingAll("cannot be trusted", "as expired");
         }
     }
 
