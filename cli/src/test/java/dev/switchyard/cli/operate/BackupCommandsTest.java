@@ -107,11 +107,12 @@ class BackupCommandsTest {
 
     @Test
     @Tag("long")
-    void aBackupIsRefusedWhileALogStaysSilentAndNeverSpoilsAGoodFile() {
+    void aBackupIsRefusedWhileALogStaysSilentAndNeverSpoilsAGoodFile() throws IOException {
         Start heard = start(nowS - 3600, nowS);
         Start silent = new Start(
                 "cluster", SETTINGS, heard.retention(), heard.history(), 0, 1, Unfinished.NONE, List.of(), 1, false);
         assertThat(run("backup", dir.resolve("good"))).as(said::toString).isZero();
+        byte[] good = Files.readAllBytes(dir.resolve("good"));
         node.removeContext("/v1/backup");
         node.createContext("/v1/backup", call -> reply(call, 200, silent));
         CompletableFuture<Integer> overGood =
@@ -121,6 +122,7 @@ class BackupCommandsTest {
         assertThat(said.toString()).contains("1 log did not answer", "--allow-incomplete");
         assertThat(dir.resolve("spoiled")).doesNotExist();
         assertThat(overGood.join()).isEqualTo(1);
+        assertThat(dir.resolve("good")).hasBinaryContent(good);
     }
 
     @Test

@@ -83,6 +83,10 @@ class LateAdditionInvoicesTest {
             assertRefusesInvoices(cluster, from);
             cluster.run(sink).exits(0);
             assertThat(postgres.sql(missed)).containsExactly("uncorrected");
+            String sum = "SELECT sum FROM late.%s WHERE window_s = 2 AND window_start = '%s'";
+            assertThatThrownBy(() -> postgres.sql(sum.formatted("adjusted_totals", from)))
+                    .hasMessageContainingAll("cannot be trusted", "as uncorrected");
+            assertThat(postgres.sql(sum.formatted("known_totals", from))).containsExactly("7");
             cluster.done("backup", backup);
         }
 
@@ -102,5 +106,14 @@ class LateAdditionInvoicesTest {
         assertThatThrownBy(() -> cluster.api().usage("acme", 2, from, to)).hasMessageContaining("may lack additions");
         assertThat(cluster.run("export", "--from", from, "--to", to).exits(1).stderr())
                 .contains("may lack additions");
+
+        var allowed = cluster.run("export", "--from", from, "--to", to, "--allow-incomplete")
+                .exits(0);
+        assertThat(allowed.stdout()).contains("\"acme\",\"calls\",1,7,");
+        assertThat(allowed.stderr()).contains("may lack additions");
+        JsonNode usage =
+                cluster.api().get("/v1/tenants/acme/usage?incomplete=true&from=" + from + "&to=" + to, JsonNode.class);
+        assertThat(usage.get("status").asText()).isEqualTo("incomplete");
+        assertThat(usage.get("sealed").asBoolean()).isFalse();
     }
 }
