@@ -34,7 +34,7 @@ STEP_IS_CURRENT = "step.revision() == state.config.revision()"
 
 MISTAKES = {
     "`duplicate` is answered before the original is valid": [
-        ("Draft", "waiting.add(new Waiting(verdicts, nowMs, reply));",
+        ("partition/Draft", "waiting.add(new Waiting(verdicts, nowMs, reply));",
          "if (java.util.stream.IntStream.range(0, verdicts.codes().length).allMatch(i -> verdicts.codes()[i] == 2))"
          " reply.accept(verdicts); else waiting.add(new Waiting(verdicts, nowMs, reply));"),
     ],
@@ -73,7 +73,7 @@ MISTAKES = {
         ("Admission", "if (search != null) {", "if (false) {"),
     ],
     "the identity store takes a new leader's screen for complete": [
-        ("Finder", "Math.max(first, screens.unscreenedTables())", "first"),
+        ("Finder", "if (!screens.isComplete()) {", "if (false) {"),
     ],
     "ticks are applied out of order, in control": [
         ("Timeline", "if (tickS <= timeS())", "if (tickS == timeS())"),
@@ -132,7 +132,7 @@ MISTAKES = {
         ("Feed", "fedIndex != previousIndex ||", "reading ||"),
     ],
     "a feed keeps an entry with a tick to itself": [
-        ("Feed", "timeS != fedS ||", ""),
+        ("Feed", "entriesOfTick = 0; handOver();", "entriesOfTick = 0;"),
     ],
     "a feed never gets its credit back": [
         ("Feed", "uncreditedBytes -= bytes;", ""),
