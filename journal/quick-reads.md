@@ -1,7 +1,7 @@
 # A tenant's read, and the way to final
 
 **Problem.** On release 0.4 one tenant's window cost 1.5 ms of CPU and 13 wake-ups, so 200 reads a second were a tenth of Meterline's cost. The targets were 0.2 ms, a p99 of
-5 ms under load, and 100 ms to final. **Reads now cost a third of what they did, and miss both targets. Time to final meets its own at 1M events/s.**
+5 ms under load, and 100 ms to final. **Reads now cost a third of what they did, and miss both targets. Time to final meets its own.**
 
 All runs were on a shared VM whose speed swung threefold within minutes. Builds in one table ran at the same time, once each. Wake-ups are steady, and times are not.
 
@@ -56,7 +56,7 @@ Milliseconds after the closing tick was due, for the slowest node, as medians. T
 | Commits wait 15 ms for each other; 200,000 events/s | 14 | 30 | 66 | 81 | 88 |
 | They leave once the last has come; 1M events/s | 3 | 6 | 13 | 14 | 17 |
 
-In the second run a reader had `final` after 19 ms, and 23 at worst. This change gave 14 ms, and the quicker beat probably most of the rest. On busy cores it was 40 to 120 ms. 2M/s was not run.
+In the second run a reader had `final` after 19 ms, and 23 at worst. This change gave 14 ms, and the quicker beat probably most of the rest. On busy cores it was 40 to 120 ms. At 2M/s it was 28 ms, and 43 at worst.
 Feed, ledger and sealing were about 4% of the nodes' CPU, and workers 8% of the whole, so I left them.
 
 ## The tail is the collector's
@@ -70,3 +70,9 @@ The long ones are probably [first touches of pages](pauses.md): on this VM a fre
 | As it is | 297 | 95 | 113 | 5,791 |
 | `-Xms1g -Xmn192m` | 87 | 27 | 95 | 3,288 |
 | The same without huge pages, on busy cores | 93 | 22 | 38 | 2,821 |
+| As it is, again | 11,067 | 460 | 456 | 7,895 |
+| `-XX:MaxNewSize=192m` | 944 | 31 | 155 | 3,528 |
+| **2M events/s on twelve cores,** as it is | 85 | 11 | 39 | 5,147 |
+| The same with that cap | 4,985 | 146 | 224 | 9,114 |
+
+I meant to make the cap the default, until the last row. With it a node of 256 MiB also dropped a command's connection in `OverloadTest`. So only the generator has it.
