@@ -3,7 +3,7 @@
 **Problem.** [Stencils and shapes](event-columns.md) were quick only while senders kept to a few forms of event. With a thousand spellings, decoding and storing one
 took 5.9 µs where Meterline's took 0.55. A leader scanned `data` a second time. Three nodes stopped at 3.6M events a second with most cores idle.
 
-**Result.** Varied events cost a quarter of that. **Meterline's cost no less, and up to a tenth more in these stages.** A leader's thread has lost hashing and packing.
+**Result.** Varied events cost a quarter of that. **Meterline's cost no less, and up to a seventh more in these stages.** A leader's thread has lost hashing and packing.
 
 ## How it was measured
 
@@ -18,7 +18,7 @@ took 5.9 µs where Meterline's took 0.55. A leader scanned `data` a second time.
 - **Pieces** replace shapes. A piece is a key with a common value, a scale, a pattern of hex digits or a prefix. So a new order of fields defines almost nothing,
   and a small block pays for no columns of fields.
 - **A large run** is read and hashed by the thread that received it, and packed by a helper while the leader judges the next.
-- **The send window** follows the rate. At 4 MiB for each gateway and log, 165 bytes an event and 60 ms for a verdict, it allowed 3.8M events a second, which is the old cap.
+- **The send window** follows the rate. At 4 MiB for each gateway and log, 165 bytes an event and 60 ms for a verdict, it allowed 3.8M events a second, by calculation, which is about the old cap.
 
 ## What each change gained
 
@@ -39,6 +39,9 @@ A later set had a sum of 495 before and 486 after for the first three columns. T
 In two last sets, copying a short text as four words took decoding and judging together from 439 to 418. A loop for each column gave 416, and was not kept.
 
 With helpers and without, two clusters that began with one log worked off a backlog side by side. They carried 2.48M and 1.89M events a second, at 2.36 and 2.44 CPU-seconds a million.
+At 1M a second on six cores, the last two phases cost 2.66 and 3.12 with helpers, and 2.85 and 3.00 without, which shows no difference. In all four runs the young cluster fell seconds behind.
+The highest rate on 32 cores was not measured again. There, before the helpers, a leader's thread spent 155 ns on packing, 140 on reading and hashing, and about 225 on the rest.
+The cluster cost 2.44 and the generator 1.25, so 10M events a second would need 37 cores.
 
 ## What lost
 
@@ -59,4 +62,5 @@ It is the largest step left for Meterline.
 
 - That the second scan was a leader's main cost for regular events. Finding the values a column at a time was cheap. Packing them is the cost, and it is no less by rows.
 - That a scanner with no learning would match stencils on one form. It must find each key, and look for its repeat.
+- That a scanner may give up on anything. A node must confirm every true cut, and at first it took the keys `a` and `a\0` for a repeat, and so refused a Java client's valid event. `EventDataCutsTest` shows it.
 - That the send window was the only cap. With 32 MiB, three nodes carried 4.6M events a second on 32 cores, and the busiest leader's thread was 91% busy.
