@@ -18,14 +18,15 @@ import java.util.List;
  *
  * @param start how many bytes the list has had before it
  * @param countBefore how many refusals those were
+ * @param settlementBytesBefore how many of those bytes were settlements
  */
-record ListFile(RefusalList list, long start, long countBefore) {
+record ListFile(RefusalList list, long start, long countBefore, long settlementBytesBefore) {
     static ListFile at(RefusalList list, ListEnd end) {
-        return new ListFile(list, end.bytes(), end.count());
+        return new ListFile(list, end.bytes(), end.count(), end.settlementBytes());
     }
 
     static boolean isName(RefusalList list, String name) {
-        return name.matches(list.stem + "-\\d{1,18}-\\d{1,18}");
+        return name.matches(list.stem + "(-\\d{1,18}){3}");
     }
 
     /** Oldest first. */
@@ -34,7 +35,8 @@ record ListFile(RefusalList list, long start, long countBefore) {
                 .map(path -> path.getFileName().toString())
                 .filter(name -> isName(list, name))
                 .map(name -> name.split("-", -1))
-                .map(parts -> new ListFile(list, Long.parseLong(parts[1]), Long.parseLong(parts[2])))
+                .map(parts -> new ListFile(
+                        list, Long.parseLong(parts[1]), Long.parseLong(parts[2]), Long.parseLong(parts[3])))
                 .sorted(Comparator.comparingLong(ListFile::start))
                 .toList();
     }
@@ -54,6 +56,6 @@ record ListFile(RefusalList list, long start, long countBefore) {
     }
 
     Path in(Path folder) {
-        return folder.resolve(list.stem + "-" + start + "-" + countBefore);
+        return folder.resolve(list.stem + "-" + start + "-" + countBefore + "-" + settlementBytesBefore);
     }
 }

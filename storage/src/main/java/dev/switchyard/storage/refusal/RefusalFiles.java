@@ -137,6 +137,14 @@ public final class RefusalFiles implements AutoCloseable {
         return files.isEmpty() ? end : files.getFirst().start();
     }
 
+    /** How much it holds up to there, without settlements. */
+    public synchronized long refusalBytes(ListEnd through) {
+        ListFile first = files.peekFirst();
+        return first == null
+                ? 0
+                : through.bytes() - first.start() - (through.settlementBytes() - first.settlementBytesBefore());
+    }
+
     /** Whatever it has beyond that place goes first, since a log that has lost its end may go on in another way. */
     public synchronized void append(ListEnd at, Bytes records) throws IOException {
         if (at.bytes() > end) {

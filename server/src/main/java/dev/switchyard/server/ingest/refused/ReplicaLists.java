@@ -41,10 +41,13 @@ public final class ReplicaLists implements AutoCloseable {
             this.files = files;
         }
 
-        /** What was adopted takes no room, since earlier releases stored it compressed, and all of it must fit. */
+        /**
+         * What was adopted takes no room, since earlier releases stored it compressed, and all of it must fit. Nor do
+         * settlements, or billing a full list would push out the events that it has yet to bill.
+         */
         long usedBytes() {
             ListEnd end = applied;
-            return Math.max(0, end.bytes() - files.start() - end.adoptedBytes());
+            return Math.max(0, files.refusalBytes(end) - end.adoptedBytes());
         }
     }
 

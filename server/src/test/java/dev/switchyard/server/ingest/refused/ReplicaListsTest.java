@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -122,6 +123,26 @@ class ReplicaListsTest {
         assertThat(flooded.page(null, null, 1).dropped()).isEqualTo(300 - kept);
         assertThat(quiet.all(null, 1000)).hasSize(50);
         assertThat(upgraded.all(null, 1000)).hasSize(300);
+    }
+
+    @Test
+    void billingAFullListDropsNothingAndGivesItNoRoomForGood() throws IOException {
+        Log log = new Log();
+        log.appendLarge(100, false);
+        long roomBytes = log.ends.late().bytes();
+        Refusal settlement =
+                Refusal.settled(2, log.page(null, null, 1).entries().get(0).key());
+        log.append(false, Collections.nCopies(10_000, settlement).toArray(Refusal[]::new));
+
+        ReplicaLists.fit(List.of(log.lists), roomBytes);
+        assertThat(log.all(null, 1000).stream().filter(Refusal::isLate).count()).isEqualTo(99);
+
+        for (int more = 0; more < 200; more++) {
+            log.appendLarge(1, false);
+            ReplicaLists.fit(List.of(log.lists), roomBytes);
+            assertThat(log.ends.late().count() - log.page(null, null, 1).dropped())
+                    .isBetween(50L, 100L);
+        }
     }
 
     @Test
