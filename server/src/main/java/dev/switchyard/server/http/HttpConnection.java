@@ -217,14 +217,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     /** Before the body is read, so that a rush of new senders costs the first threads little more than handshakes. */
     private void move(ChannelHandlerContext context, SenderLoop to) {
+        boolean isNew = home == null;
         home = to;
         justMoved = true;
         answering = true;
         context.channel().config().setAutoRead(false);
         context.deregister()
                 .addListener(left -> to.loop.register(context.channel()).addListener(joined -> {
-                    if (joined.isSuccess()) {
+                    if (joined.isSuccess() && isNew) {
                         to.newcomers.enter(() -> next(context), context::close);
+                    } else if (joined.isSuccess()) {
+                        next(context);
                     } else {
                         channelInactive(context);
                     }
