@@ -36,3 +36,5 @@ Nothing slows senders down for the sake of windows.
 **Tests.** `StrainTest`: `amongSaturatedNodesASecondLogMovesOnlyIfItsLeadersWorkersCannotKeepUp`, `afterAllHaveRestartedTheNodeThatWonThreeLogsSharesThemThoughEveryCoreIsSaturated`,
 and the restored `aClusterThatStaysBusyIsEvenedOutInTheEnd`.
 Six cases of `CrowdedNodeTest` fail without the second fix. Its `itSharesWithNodesThatCatchUpInAnotherGroup` is expected to fail, and ends with its control.
+
+**Since 0.5.** A node that leads three more logs than another now shares them without waiting for other groups, and both tests are ordinary: see [small nodes](../small-nodes.md).

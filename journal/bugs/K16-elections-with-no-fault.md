@@ -34,3 +34,5 @@ Its control is a group that has just restarted, which sits the same stall out.
 
 **A cluster is no reliable test.** Three nodes with 200 logs and 2,000 events/s, confined to one busy core, logged `has no leader` 1,290 times in 45 s, and on four cores never. But confined to one core 30 s after their
 founding, at about 1,100 events/s, they began no new term in 40 s. That is one run each.
+
+**Since 0.5.** A measured patience has replaced these rules and `ColdStartTest`: see [small nodes](../small-nodes.md).

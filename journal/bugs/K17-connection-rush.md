@@ -38,3 +38,5 @@ The workaround is fewer connections.
 
 **Test.** `RefusedBodiesTest.aSenderIsRefusedBeforeItsBodyIsRead` is expected to fail: on a real port, the 429 comes only after the body's last byte. That is the cause, not the
 collapse, which only `rush` shows. An earlier test ran the rule on a fake clock with assumed costs for a body, so it measured its own arithmetic, and would not have noticed a fix.
+
+**Since 0.5.** A 429 now comes before the body, and that test is ordinary. The first 20 s of a rush are still slow: see [small nodes](../small-nodes.md).
