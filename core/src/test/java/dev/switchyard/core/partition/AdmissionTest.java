@@ -42,7 +42,7 @@ class AdmissionTest {
     private static final Settings SETTINGS = Settings.of(List.of(60L), 900, 300, 2, 1);
 
     /** Forgets nothing. */
-    static final class Remembered implements IdentityStore {
+    static class Remembered implements IdentityStore {
         final Set<String> all = new HashSet<>();
         private final Set<String> claims = new HashSet<>();
 

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 class PreparedRunTest {
     private static final Settings SETTINGS = Settings.of(List.of(60L), 900, 300, 2, 1);
 
-    private record Lagging(int lag, ArrayDeque<Runnable> tasks) implements Packer {
+    record Lagging(int lag, ArrayDeque<Runnable> tasks) implements Packer {
         @Override
         public void start(Runnable task) {
             tasks.add(task);
