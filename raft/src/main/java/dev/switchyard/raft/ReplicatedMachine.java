@@ -60,6 +60,11 @@ public interface ReplicatedMachine {
         return false;
     }
 
+    /** Whether {@link #restore} can do without that file. If it is damaged, it then just leaves the snapshot. */
+    default boolean canRemake(String fileName) {
+        return false;
+    }
+
     /** Whether the machine can run with damage in that file, and fail only what needs the damaged part. */
     default boolean bearsDamage(String fileName) {
         return false;

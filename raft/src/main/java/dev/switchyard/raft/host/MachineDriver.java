@@ -3,6 +3,7 @@ package dev.switchyard.raft.host;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
+import dev.switchyard.raft.store.Snapshots;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -16,7 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Calls a {@link ReplicatedMachine} one call at a time, and stops the process if a call throws. */
-final class MachineDriver implements StoredLog.Resumer {
+final class MachineDriver implements StoredLog.Resumer, Snapshots.OwnChecks {
     /** A beat and a commit. A leader that needs longer is better replaced at once. */
     private static final long MOST_DRAIN_MS = 250;
 
@@ -43,7 +44,14 @@ final class MachineDriver implements StoredLog.Resumer {
         return created().checksOnRead(fileName);
     }
 
-    void check(Path file) throws IOException {
+    @Override
+    public boolean canRemake(String fileName) {
+        ReplicatedMachine existing = machine;
+        return existing != null && existing.canRemake(fileName);
+    }
+
+    @Override
+    public void check(Path file) throws IOException {
         ReplicatedMachine existing = machine;
         if (existing == null) {
             throw new IOException(replica.group() + " has closed");

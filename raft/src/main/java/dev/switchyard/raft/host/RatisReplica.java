@@ -76,7 +76,7 @@ final class RatisReplica {
         this.folder = folder;
         this.identity = identity;
         this.onRemoved = onRemoved;
-        snapshots = new Snapshots(folder.snapshots(), folder.setAside(), driver::check);
+        snapshots = new Snapshots(folder.snapshots(), folder.setAside(), driver);
         commitMark = new CommitMark(folder.commitMark());
         troubles = new Troubles(folder.group());
         custodian = new Custodian(this, folder);

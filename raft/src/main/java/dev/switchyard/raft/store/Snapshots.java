@@ -61,6 +61,11 @@ public final class Snapshots {
     /** See {@link dev.switchyard.raft.ReplicatedMachine#check}. */
     public interface OwnChecks {
         void check(Path file) throws IOException;
+
+        /** See {@link dev.switchyard.raft.ReplicatedMachine#canRemake}. */
+        default boolean canRemake(String fileName) {
+            return false;
+        }
     }
 
     public Snapshots(Path folder, SetAside aside, OwnChecks ownChecks) {
@@ -170,12 +175,29 @@ public final class Snapshots {
     /** Reads one file of a snapshot, and notes if it is damaged. */
     public void inspect(long index, Manifest.Part part, boolean sizeOnly) throws IOException {
         IOException damage = damageIn(index, part, sizeOnly);
-        if (damage != null && index == last().index()) {
+        if (damage != null && ownChecks.canRemake(part.name())) {
+            leaveOut(index, part, damage);
+        } else if (damage != null && index == last().index()) {
             LOG.warn(
                     "{} is damaged; it will come from a peer: {}",
                     filesOf(index).resolve(part.name()),
                     damage.toString());
             flaw = new Flaw(index, part.name());
+        }
+    }
+
+    /** The stored manifest stays as it is, so this needs no room. The next start misses the file, and leaves it out too. */
+    private synchronized void leaveOut(long index, Manifest.Part part, IOException damage) throws IOException {
+        Manifest manifest = latest;
+        if (manifest == null || manifest.last().index() != index) {
+            return;
+        }
+        List<Manifest.Part> rest = new ArrayList<>(manifest.files());
+        if (rest.remove(part)) {
+            Path file = filesOf(index).resolve(part.name());
+            LOG.warn("{} is damaged; the snapshot does without it: {}", file, damage.toString());
+            Files.deleteIfExists(file);
+            latest = new Manifest(manifest.last(), manifest.configuration(), rest);
         }
     }
 

@@ -111,6 +111,26 @@ class LastCopyTest {
     }
 
     @Test
+    void damageInAFileThatCanBeMadeAgainKeepsNobodyFromTheOnlyCurrentSnapshot() throws IOException {
+        ABC.forEach(name -> hosts.hindrances(name).remakesBulk = true);
+        hosts.stop(third);
+        hosts.append(20, 200_000);
+        hosts.assertAllHeldBy(List.of(leader, second));
+        hosts.machine(leader).trimKeeping(1).join();
+        DamageTest.flip(bulkOf(leader));
+        hosts.stop(second);
+        hosts.wipe(second);
+        hosts.start(second);
+        hosts.start(third);
+        hosts.assertAllHeldBy(ABC);
+
+        hosts.stopAll();
+        startAll();
+        hosts.append(1, 100);
+        hosts.assertAllHeldBy(ABC);
+    }
+
+    @Test
     void snapshotsThatAreAllDamagedInDifferentPlacesMendEachOther() throws IOException {
         startDamagedInDifferentPlaces(true);
 

@@ -49,6 +49,7 @@ final class ListMachine implements Salvageable {
 
         volatile byte bulkByte;
         volatile boolean bearsDamage;
+        volatile boolean remakesBulk;
         volatile boolean salvages;
         volatile boolean refusedSalvage;
     }
@@ -74,6 +75,11 @@ final class ListMachine implements Salvageable {
     @Override
     public boolean bearsDamage(String fileName) {
         return hindrances.bearsDamage && fileName.equals("bulk");
+    }
+
+    @Override
+    public boolean canRemake(String fileName) {
+        return hindrances.remakesBulk && fileName.equals("bulk");
     }
 
     @Override

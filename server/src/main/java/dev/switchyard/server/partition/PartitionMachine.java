@@ -111,6 +111,11 @@ final class PartitionMachine implements ReplicatedMachine {
     }
 
     @Override
+    public boolean canRemake(String fileName) {
+        return DiskIdentityStore.isIndex(fileName);
+    }
+
+    @Override
     public boolean bearsDamage(String fileName) {
         return DiskIdentityStore.checksOnRead(fileName);
     }

@@ -386,9 +386,12 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
 
     /** Whether a snapshot's file has checksums of its own, which every read checks. */
     public static boolean checksOnRead(String fileName) {
-        return fileName.startsWith(Segment.FILE_PREFIX)
-                || fileName.startsWith(IndexFile.FILE_PREFIX)
-                || fileName.startsWith(IndexFile.OLD_PREFIX);
+        return fileName.startsWith(Segment.FILE_PREFIX) || isIndex(fileName);
+    }
+
+    /** A start makes any that it lacks from the other files. */
+    public static boolean isIndex(String fileName) {
+        return fileName.startsWith(IndexFile.FILE_PREFIX) || fileName.startsWith(IndexFile.OLD_PREFIX);
     }
 
     /** How many identities it remembers, in memory or on disk. */
