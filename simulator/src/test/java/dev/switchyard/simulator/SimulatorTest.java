@@ -11,6 +11,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulatorTest {
     private static final int THREADS = Math.min(10, Runtime.getRuntime().availableProcessors());
@@ -20,10 +22,11 @@ class SimulatorTest {
         assertThat(Simulator.run(1, 200, THREADS)).isEmpty();
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(ints = {201, 401, 601, 801})
     @Tag("long")
-    void everyPromiseHoldsInTheRestOfAThousandSeeds() {
-        assertThat(Simulator.run(201, 800, THREADS)).isEmpty();
+    void everyPromiseHoldsInTheRestOfAThousandSeeds(int first) {
+        assertThat(Simulator.run(first, 200, THREADS)).isEmpty();
     }
 
     @Test

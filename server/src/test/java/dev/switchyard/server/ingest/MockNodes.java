@@ -23,6 +23,7 @@ import dev.switchyard.server.ingest.refused.Refusals;
 import dev.switchyard.server.overload.Pressure;
 import dev.switchyard.server.overload.PressureGauge;
 import dev.switchyard.server.overload.Turnstile;
+import dev.switchyard.transport.FreePorts;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcClient;
@@ -39,7 +40,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -212,7 +212,7 @@ final class MockNodes implements AutoCloseable {
 
     private Node listening(String name) {
         Node node = new Node();
-        int port = ThreadLocalRandom.current().nextInt(20_000, 32_000);
+        int port = FreePorts.take(Member.PORTS).orElseThrow();
         try {
             node.clientPort.listen("127.0.0.1", port + 1);
             node.peerPort.listen("127.0.0.1", port + 2);

@@ -1,0 +1,63 @@
+package dev.switchyard.transport;
+
+import java.io.IOException;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.SocketException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+
+/** Shares a machine's loopback ports among the processes that start clusters on it. */
+public final class FreePorts {
+    private static final String LOOPBACK = "127.0.0.1";
+
+    /** Below the kernel's range for outgoing connections, which could take a port while its node is down. */
+    private static final int END = 32_768;
+
+    /** Tests that need fixed ports have the 2,000 below it. */
+    private static final int FIRST = 22_000;
+
+    private static final int TRIES = 200;
+
+    /** Held for the life of this process. */
+    private static final List<DatagramSocket> RESERVATIONS = new ArrayList<>();
+
+    private FreePorts() {}
+
+    /** The first of this many free ports in a row. No other call, in any process, gets them while this one lives. */
+    public static OptionalInt take(int count) {
+        // Trying a port holds it for a moment, so only reserved ones are tried.
+        return ThreadLocalRandom.current()
+                .ints(TRIES, FIRST, END - count)
+                .filter(first -> IntStream.range(first, first + count)
+                        .allMatch(port ->
+                                reserve(port) && obstacle(LOOPBACK, port).isEmpty()))
+                .findFirst();
+    }
+
+    /** A port looks free until its node has started, and while that is down. So the UDP port of that number marks it as taken. */
+    private static synchronized boolean reserve(int port) {
+        try {
+            return RESERVATIONS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+        } catch (SocketException taken) {
+            return false;
+        }
+    }
+
+    /** Why that port cannot be listened on. */
+    public static Optional<String> obstacle(String host, int port) {
+        try (ServerSocket socket = new ServerSocket()) {
+            socket.setReuseAddress(true);
+            socket.bind(new InetSocketAddress(host, port));
+            return Optional.empty();
+        } catch (IOException e) {
+            return Optional.of(String.valueOf(e.getMessage()));
+        }
+    }
+}
