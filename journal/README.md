@@ -10,6 +10,7 @@ written before any code.
 | Logs | [Choice of log](choice-of-log.md) | Ratis, Kafka or BookKeeper? |
 | | [Few logs](few-logs.md) | What did real traffic cost, and should a partition be a Raft group? |
 | | [Rejoin gate](rejoin-gate.md) | How does a replica come back with an old or empty disk? |
+| | [Voting out](vote-out.md) | How does a machine reboot beside a dead one, and what must that give up? |
 | | [Votes for a newcomer](stranger-votes.md) | How does a member that missed a move help to elect a leader? |
 | | [The last good copy](last-good-copy.md) | What is damage, and when may a replica delete anything? |
 | | [Waiting for room](waiting-for-room.md) | What does a replica do on a full disk, and how is every failed write tested? |
@@ -28,6 +29,7 @@ written before any code.
 | | [Draining a handover](draining-handover.md) | Why did one handover slow every sender? |
 | | [A node's start](node-start.md) | Where do its fixed seconds go? |
 | | [Failover](failover.md) | How is a leader replaced sooner, and handed back gently? |
+| | [Small nodes](small-nodes.md) | Who waits under overload, and how long is a leader's silence borne? |
 | Control | [Control order](control-order.md) | One order of ticks and epochs, or a two-phase handoff? |
 | | [Changing control's rules](changing-controls-rules.md) | How does a rule change without changing what old entries did? |
 | | [Control logs results](control-logs-results.md) | How does a replay stop depending on the rules? |
@@ -36,6 +38,8 @@ written before any code.
 | | [Log time](log-time.md) | What is the time when one clock is wrong, or all jump? |
 | | [A dead node's name](dead-name.md) | Why did DNS stop acks? |
 | | [Replica placement](replica-placement.md) | How are replicas moved without a stored plan? |
+| | [Copysets](copysets.md) | How are fatal pairs of failures made rarer? |
+| | [Regions](regions.md) | What does one cluster in three regions need? |
 | | [Leaders follow load](leaders-follow-load.md) | How is a slow machine relieved without flapping? |
 | | [Room for replicas](room-for-replicas.md) | How does control know where a rebuild fits? |
 | Ramps | [Bucket choice](bucket-choice.md) | Which buckets make 1% of the events? |
@@ -47,9 +51,11 @@ written before any code.
 | Events | [CloudEvents decoder](cloudevents-decoder.md) | Jackson, or a scanner of our own? |
 | | [Event columns](event-columns.md) | In what form does an event go from JSON to the log and to a job? |
 | | [The second scan](second-scan.md) | Should a leader scan `data` again, and a follower hash again? |
+| | [One scan](one-scan.md) | How is an event read once in any spelling, and what must stay on a leader's thread? |
 | | [Misread input](misread-input.md) | Where is an amount looked for, and where are a client's bytes judged? |
 | | [Parked events](parked-events.md) | How do events from fast clocks take bounded memory? |
 | | [Refusals](refusals.md) | How does a refused event outlive the node that refused it? |
+| | [Refusals in the log](refusals-in-the-log.md) | How does a late event cost little more than an accepted one? |
 | | [Routing and failover](routing-and-failover.md) | How do senders gather events and follow a new leader? |
 | | [Identity store](identity-store.md) | Full fingerprints in memory, or short tags confirmed on disk? |
 | | [Identity growth](identity-growth.md) | How does the index stay under 6 bytes while it grows? |
@@ -59,6 +65,7 @@ written before any code.
 | | [A resend with a new time](new-time.md) | How far back can it be caught, and at what cost? |
 | | [`--remember` is a promise](remember-is-a-promise.md) | What gives way when identities outgrow their room? |
 | | [Identities in a move](identities-in-a-move.md) | How does a new cluster know what the old one counted? |
+| | [A day of identities](identities-for-a-day.md) | How does each fit in 7 bits? |
 | | [Memory limit](memory-limit.md) | What happens when identities do not fit? |
 | | [Connection rush](connection-rush.md) | How does a node stay reachable while thousands connect? |
 | | [Relay](relay.md) | How does a gateway avoid calling 1,000 leaders? |
@@ -70,10 +77,13 @@ written before any code.
 | | [Compilers](compilers.md) | Why did compiling take a ninth of the CPU, and what suits one core? |
 | | [Client data](client-data.md) | How does the Java client write `data` without garbage? |
 | | [Tenant spread](tenant-spread.md) | Over how many partitions does a tenant spread? |
+| | [A wider spread](wider-spread.md) | What would it take to spread the largest tenants further? |
 | | [One loop](one-loop.md) | How many threads does a request need, and when do they wake? |
 | | [Batch delay](batch-delay.md) | How long does a leader gather events? |
+| | [A beat of 10 ms](quick-beat.md) | What do quick acks cost, and is one log better than three? |
 | | [Pauses](pauses.md) | Which collector, and which settings? |
 | Totals | [Ledger reads](ledger-reads.md) | What do linearizable reads cost, and what bounds the ledger's memory? |
+| | [Quick reads](quick-reads.md) | How is a leader confirmed with no extra round trip? |
 | | [Row store](row-store.md) | How does the ledger hold more rows than its heap, and cheaply? |
 | | [Shared runs](shared-runs.md) | How often must the ledger touch a row? |
 | | [Large replies](large-replies.md) | How are millions of rows sent to a slow reader? |
@@ -85,8 +95,9 @@ written before any code.
 | | [960 machines](thousand-machines.md) | Why does HTTP miss its limit on 960 one-core machines? |
 | | [Ledger shards](ledger-shards.md) | How are rows divided while a window keeps one version? |
 | | [Adjustments](adjustments.md) | How is a sealed window corrected exactly once? |
-| | [Revisions](revisions.md) | How could one model replace every special case of correcting? |
+| | [Revisions](revisions.md) | How far can one model replace the special cases of correcting? |
 | Around it | [Local cluster](local-cluster.md) | How does `up` found once, and know its processes? |
+| | [Kubernetes](kubernetes.md) | What holds a rolling update until a node has caught up? |
 | | [Kafka redelivery](kafka-redelivery.md) | Did a dead letter's event count after all? |
 | | [Sending damaged files](sending-damaged-files.md) | Should `send` salvage events? |
 | | [PostgreSQL sink](postgres-sink.md) | How does it keep up, and outlive a frozen copy? |
@@ -95,6 +106,7 @@ written before any code.
 | | [Test tools](test-tools.md) | What do the simulator, `chaos` and `bench` vary and check? |
 | Evidence | [Bugs](bugs) | For each bug since release 0.3: who found it, why it happened, and which test shows the fix? |
 | | [Verifier](verifier.md) | How is every final read checked at full rate? |
+| | [An honest `bench`](honest-bench.md) | What do real senders send, and how is the generator kept out of the figures? |
 | | [Simulator](simulator.md) | Which mistakes does it catch, and what did it find? |
 | | [Invoices in the simulator](simulated-invoices.md) | How are restating, restoring and every invoice checked? |
 | | [Bugs found by faults](bugs-found-by-faults.md) | What broke on real processes? |
