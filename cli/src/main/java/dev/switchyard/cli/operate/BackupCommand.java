@@ -1,5 +1,6 @@
 package dev.switchyard.cli.operate;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Text;
 import dev.switchyard.cli.setup.PrivateFiles;
@@ -218,8 +219,13 @@ public final class BackupCommand extends ClusterCommand {
     private static boolean mayListLateEvents(ClusterApi api) {
         try {
             // A small page would take a step for each event that has been billed.
-            LateEvents page =
-                    api.withTimeout(LateBillCommand.LIST_TIMEOUT).get("/v1/late-events?limit=10000", LateEvents.class);
+            LateEvents page = Operator.convert(
+                    LatePages.firstWithEvents(
+                            path -> api.withTimeout(LateBillCommand.LIST_TIMEOUT)
+                                    .get(path, ObjectNode.class),
+                            "?limit=10000",
+                            null),
+                    LateEvents.class);
             return !page.events().isEmpty() || page.dropped() > 0 || LateBillCommand.mayLackSome(page.missingNodes());
         } catch (ApiException e) {
             return true; // The history is worth saving without the answer.

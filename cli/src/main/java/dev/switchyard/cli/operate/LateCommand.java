@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
 public final class LateCommand extends RefusalListCommand {
     @Override
     public Integer call() {
-        JsonNode json = fetch("/v1/late-events");
+        JsonNode json = fetchLate();
         LateEvents page = Operator.convert(json, LateEvents.class);
         Table table = new Table("TENANT", "METER", "SOURCE", "ID", "TIME", "VALUE", "REFUSED AT", "HAD COUNTED");
         for (LateEvents.Event event : page.events()) {

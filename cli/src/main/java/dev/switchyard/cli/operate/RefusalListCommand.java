@@ -1,6 +1,7 @@
 package dev.switchyard.cli.operate;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ClusterApi;
@@ -21,12 +22,17 @@ abstract class RefusalListCommand extends ClusterCommand {
 
     JsonNode fetch(String path) {
         return connect()
-                .getOnce(
-                        path + "?limit=" + limit
-                                + (tenant == null ? "" : "&tenant=" + ClusterApi.escape(tenant))
-                                + (after == null ? "" : "&after=" + ClusterApi.escape(after)),
-                        LateBillCommand.LIST_TIMEOUT,
-                        JsonNode.class);
+                .getOnce(path + filter() + LatePages.after(after), LateBillCommand.LIST_TIMEOUT, JsonNode.class);
+    }
+
+    JsonNode fetchLate() {
+        Operator operator = connect();
+        return LatePages.firstWithEvents(
+                path -> operator.getOnce(path, LateBillCommand.LIST_TIMEOUT, ObjectNode.class), filter(), after);
+    }
+
+    private String filter() {
+        return "?limit=" + limit + (tenant == null ? "" : "&tenant=" + ClusterApi.escape(tenant));
     }
 
     void noteWhatIsLeftOut(@Nullable String next, long dropped, List<String> missingNodes) {

@@ -154,6 +154,38 @@ class RefusalsTest extends IngestFixture {
     }
 
     @Test
+    void aReaderThatAllowsEmptyPagesWalksOverBilledEventsInSeveralCalls() throws InterruptedException {
+        Verdicts adjusted =
+                new Verdicts(Verdicts.Outcome.JUDGED, MockNodes.LOG_TIME_S, new byte[] {Verdict.ADJUSTED.code()});
+        PartitionIngress backfill =
+                first.ingest.refusals().aroundBackfill((log, events) -> CompletableFuture.completedFuture(adjusted));
+        for (int id = 0; id < 120; id++) {
+            Bytes large = decode("{'id':'" + id
+                            + "','source':'s','subject':'t','type':'m','time':'2001-01-01T00:00:00Z','data':{'text':'"
+                            + "x".repeat(100_000) + "'}}")
+                    .run();
+            first.ingest.gateway().submit(large, 1).join();
+            EventReader event = new EventReader(large);
+            event.next();
+            backfill.submit(cluster.partitionOf(event), large).join();
+        }
+        await(() -> late(0).isEmpty());
+
+        LateEvents step =
+                first.ingest.refusals().listing().late(null, null, 10, true).join();
+
+        assertThat(step.events()).isEmpty();
+        assertThat(step.next()).isNotNull();
+        assertThat(first.ingest
+                        .refusals()
+                        .listing()
+                        .late(null, step.next(), 10)
+                        .join()
+                        .next())
+                .isNull();
+    }
+
+    @Test
     void aBackfillTakesItsEventsOffTheListAndWritesNothingForOthers() throws InterruptedException {
         Bytes listed = decode("{'id':'1','source':'s','subject':'t','type':'m','time':'2001-01-01T00:00:00Z'}")
                 .run();

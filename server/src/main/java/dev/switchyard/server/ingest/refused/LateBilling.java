@@ -43,7 +43,7 @@ public final class LateBilling {
     private CompletableFuture<Response> post(Request request) {
         try {
             return refusals.listing()
-                    .list(RefusalList.LATE, request.visibleTenant(), request.optional("after"), pageEvents)
+                    .list(RefusalList.LATE, request.visibleTenant(), request.optional("after"), pageEvents, true)
                     .thenCompose(this::bill)
                     .thenApply(Response::json);
         } catch (IllegalArgumentException e) {

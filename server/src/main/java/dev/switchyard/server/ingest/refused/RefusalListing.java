@@ -67,7 +67,13 @@ public final class RefusalListing {
      * @param after the previous page's {@code next}; anything else throws {@link IllegalArgumentException}
      */
     public CompletableFuture<LateEvents> late(@Nullable String tenant, @Nullable String after, int limit) {
-        return list(RefusalList.LATE, tenant, after, limit)
+        return late(tenant, after, limit, false);
+    }
+
+    /** @param allowEmpty whether a page before the last may be empty, so that no call walks over all that has been billed */
+    public CompletableFuture<LateEvents> late(
+            @Nullable String tenant, @Nullable String after, int limit, boolean allowEmpty) {
+        return list(RefusalList.LATE, tenant, after, limit, allowEmpty)
                 .thenApply(page -> new LateEvents(
                         page.refusals().map(RefusalText::late).toList(), page.next, page.dropped, page.missing));
     }
@@ -79,7 +85,7 @@ public final class RefusalListing {
      */
     public CompletableFuture<RefusedEvents> invalidOrEarly(
             @Nullable String tenant, boolean seesAll, @Nullable String after, int limit) {
-        return list(RefusalList.INVALID_OR_EARLY, tenant, after, limit)
+        return list(RefusalList.INVALID_OR_EARLY, tenant, after, limit, false)
                 .thenApply(page -> new RefusedEvents(
                         page.refusals()
                                 .map(refusal -> RefusalText.refused(refusal, seesAll))
@@ -89,18 +95,24 @@ public final class RefusalListing {
                         page.missing));
     }
 
-    CompletableFuture<Merged> list(RefusalList list, @Nullable String tenant, @Nullable String after, int limit) {
+    CompletableFuture<Merged> list(
+            RefusalList list, @Nullable String tenant, @Nullable String after, int limit, boolean allowEmpty) {
         byte[] cursor = cursor(after);
         if (link.members().isEmpty()) {
             return CompletableFuture.failedFuture(new IllegalStateException("this node does not know the others yet"));
         }
         // In this order, so that what a node no longer holds is in the pages.
-        return oldLists.holders().thenCompose(holders -> readOn(list, tenant, cursor, limit, holders));
+        return oldLists.holders().thenCompose(holders -> readOn(list, tenant, cursor, limit, allowEmpty, holders));
     }
 
-    /** Reads on past events that have been billed, so that only the last page is empty. */
+    /** Reads on past events that have been billed, unless the page may be empty. */
     private CompletableFuture<Merged> readOn(
-            RefusalList list, @Nullable String tenant, byte @Nullable [] after, int limit, List<String> missingSoFar) {
+            RefusalList list,
+            @Nullable String tenant,
+            byte @Nullable [] after,
+            int limit,
+            boolean allowEmpty,
+            List<String> missingSoFar) {
         int count = logs.getAsInt();
         int perLog = Math.min(
                 limit, Math.max(MIN_LOG_ENTRIES, 4 * limit / link.members().size()));
@@ -115,8 +127,8 @@ public final class RefusalListing {
         return CompletableFuture.allOf(pages.toArray(CompletableFuture<?>[]::new))
                 .thenApplyAsync(
                         all -> merge(pages.stream().map(CompletableFuture::join).toList(), limit, missing))
-                .thenCompose(page -> page.listed.isEmpty() && page.next != null
-                        ? readOn(list, tenant, cursor(page.next), limit, page.missing)
+                .thenCompose(page -> !allowEmpty && page.listed.isEmpty() && page.next != null
+                        ? readOn(list, tenant, cursor(page.next), limit, allowEmpty, page.missing)
                         : CompletableFuture.completedFuture(page));
     }
 

@@ -21,16 +21,19 @@ public final class RefusalRoutes {
         RefusalListing listing = refusals.listing();
         return List.of(
                 route(
-                        "/v1/late-events",
-                        (request, after, limit) -> listing.late(request.visibleTenant(), after, limit)),
+                                "/v1/late-events",
+                                (request, after, limit) -> listing.late(
+                                        request.visibleTenant(), after, limit, request.flag("allow_empty")))
+                        .withQuery("tenant", "after", "limit", "allow_empty"),
                 route(
-                        "/v1/refused-events",
-                        (request, after, limit) -> listing.invalidOrEarly(
-                                request.visibleTenant(), Access.READ_ALL.allows(request.grant()), after, limit)));
+                                "/v1/refused-events",
+                                (request, after, limit) -> listing.invalidOrEarly(
+                                        request.visibleTenant(), Access.READ_ALL.allows(request.grant()), after, limit))
+                        .withQuery("tenant", "after", "limit"));
     }
 
     private static Route route(String path, Lister lister) {
-        return Route.get(path, Access.READ, request -> list(lister, request)).withQuery("tenant", "after", "limit");
+        return Route.get(path, Access.READ, request -> list(lister, request));
     }
 
     private static CompletableFuture<Response> list(Lister lister, Request request) {

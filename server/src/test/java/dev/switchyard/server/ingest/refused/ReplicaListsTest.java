@@ -145,6 +145,21 @@ class ReplicaListsTest {
         }
     }
 
+    /** A known issue, and expected to fail: {@code late bill} then asks for {@code --give-up} though nothing is lost. */
+    @Test
+    void eventsThatWereBilledAreNotCountedAsDropped() throws IOException {
+        Log log = new Log();
+        log.appendLarge(100, false);
+        RefusalKeys keys = new RefusalKeys();
+        log.all(null, 1000).forEach(late -> log.append(false, Refusal.settled(2, keys.of(late))));
+        assertThat(log.all(null, 1000)).allMatch(Refusal::isSettled);
+
+        ReplicaLists.fit(List.of(log.lists), 8_000_000);
+
+        long dropped = log.page(null, null, 1).dropped();
+        assertThatThrownBy(() -> assertThat(dropped).isZero()).isInstanceOf(AssertionError.class);
+    }
+
     @Test
     void aListThatHasLostAFileIsReportedAndNeverReadAsShorter() throws IOException {
         Log log = new Log();
