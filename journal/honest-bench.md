@@ -49,3 +49,17 @@ Each copy of `load` had a distribution of its own, so N copies hid a largest ten
 
 So a tenant that would be over an eighth of one copy's load is sliced among several, each under meters of its own, and the rest go by bucket.
 That is about four slices a copy. With 20 copies, the first, second and tenth tenants are within 3% of their shares.
+
+## Beside release 0.4
+
+The three runs behind [the manual's figures](../docs/performance.md), at 26c54b60 and 2285795b, in ms and bytes an event. In the new build's third round the VM waited 355 s for its host's CPUs,
+and in every other under 3 s. `held-out-large` had run once before, at 50,000 events/s, to check the report's format.
+
+| Load | Build | Cost: young; two versions | Ack p99 | p99.9 | Read p99 | Final, worst | Disk |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `meterline` | 0.4 | 6.6, 5.0, 4.7; 2.97, 2.89, 3.09 | 114, 95, 95 | 345, 106, 132 | 13.1, 10.6, 10.6 | 99, 108, 108 | 156, 163, 162 |
+| | new | 5.7, 6.5, 5.9; 3.41, 3.39, 3.03 | 30, 28, 32 | 44, 40, 51 | 5.1, 5.1, 5.2 | 46, 44, 39 | 161, 162, 164 |
+| `small-senders` | 0.4 | 37, 36, 38; 24.5, 23.4, 24.8 | 174, 190, 229 | 328, 328, 369 | 11.9, 10.9, 12.3 | 100, 95, 105 | 628, 634, 644 |
+| | new | 37, 38, 36; 20.7, 20.6, 28.2 | 25, 24, 206 | 35, 37, 257 | 5.9, 5.8, 48 | 38, 37, 213 | 595, 607, 592 |
+| `held-out-large` | 0.4 | 5.8, 6.4, 5.5; 3.31, 3.44, 3.18 | 122, 139, 96 | 296, 298, 106 | 11.4, 12.0, 11.4 | 105, 106, 102 | 152, 152, 148 |
+| | new | 6.2, 7.0, 8.3; 3.90, 4.24, 4.30 | 33, 33, 197 | 47, 45, 241 | 5.5, 5.7, 29 | 35, 34, 158 | 157, 157, 152 |

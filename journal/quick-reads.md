@@ -5,6 +5,8 @@
 
 All runs were on a shared VM whose speed swung threefold within minutes. Builds in one table ran at the same time, once each. Wake-ups are steady, and times are not.
 
+Later, on 32 idle cores at 1M events/s, read p99 was 5.1 ms against 10.6, and the worst time to final 44 ms against 108. Those are [medians of three](honest-bench.md#beside-release-04).
+
 ## The floor
 
 A version never goes backwards, and no lease may rest on a clock. So an unsealed read needs one round trip to another replica: three wake-ups with the request's own.
