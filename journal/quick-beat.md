@@ -97,3 +97,13 @@ One log is about a fifth cheaper, and the default stays three. A split would com
 - That a leader could expect as many runs as its last entry had. One late router then made two entries of every round, for good. `RoundWatch` counts by rounds.
 - That one log had collapsed under load, to 25,000 events/s. Windows were a steady 17 s late, and a later run with three logs did the same as its logs' times skipped 14 s. So the machine's clock had probably jumped,
   and events from ahead of log time were turned away. Totals stayed exact.
+
+## One event a request
+
+At 20,000 events/s on 32 cores, 26c54b60 and 881fcb07 ran in turn three times. All were exact. The beat is the likely cause of the added 0.75 cores, but other changes lie between these builds.
+
+| | 0.4 | With the beat |
+| --- | --- | --- |
+| CPU-s a million, two versions | 75.3, 72.2, 76.0 | 112.6, 113.2, 114.8 |
+| Ack p99, ms | 70.1, 70.0, 70.7 | 16.0, 16.7, 16.4 |
+| Disk bytes an event | 241, 240, 240 | 394, 397, 393 |

@@ -6,3 +6,10 @@ Found at 80521c7c by testers, all models, on real processes. None has a committe
 | --- | --- |
 | `diff` after `ramp set` of a rolled-back candidate lists the earlier ramp's windows. The console caches a quiet tenant's last usage. | For the second, `lastUsage` in `records.js`. |
 | HTTP gives no reply after TLS's `close_notify`. A resend is safe. | |
+
+## After revisions and the new late list
+
+- `restate --tenant` with a misspelt name exits 0, with "Recorded 0 adjustments".
+- After a split or a pause, some backfilled events stay in `late`. They bill as duplicates.
+- `restate` once printed `RowsGoneException` after a kill.
+- Once, on an overloaded upgrade from 0.4, the ledger reopened with "its vote cannot be stored: NoSuchFileException", and recovered.
