@@ -7,6 +7,8 @@ import dev.switchyard.transport.RpcException;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +21,10 @@ import java.util.stream.Collectors;
 /** Finds a cluster from its nodes' URLs. */
 final class Bootstrap {
     private static final long RETRY_MS = 100;
+    /** A client may be given a thousand URLs. */
+    private static final int FIRST_ASKED = 8;
+
+    private static final long WIDEN_MS = 500;
 
     private Bootstrap() {}
 
@@ -36,11 +42,14 @@ final class Bootstrap {
         throw new IllegalArgumentException("'" + url + "' needs a host and a port, as in http://127.0.0.1:7400");
     }
 
-    /** Asks every node at once, again and again, and takes the first answer. */
+    /** Asks a few nodes again and again, and ever more of them while none answers. It takes the first answer. */
     static Layout layout(Rpc rpc, List<String> addresses, Duration timeout) {
         CompletableFuture<Layout> first = new CompletableFuture<>();
         Map<String, RpcException> failures = new ConcurrentHashMap<>();
-        addresses.forEach(address -> new Asker(rpc, address, timeout, first, failures, addresses.size()).ask());
+        List<Asker> askers = new ArrayList<>();
+        addresses.forEach(address -> askers.add(new Asker(rpc, address, timeout, first, failures, addresses.size())));
+        Collections.shuffle(askers);
+        askFrom(0, askers);
         try {
             return first.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
         } catch (InterruptedException e) {
@@ -50,6 +59,15 @@ final class Bootstrap {
             throw new SwitchyardException(explain(addresses, failures), null);
         } finally {
             first.cancel(false);
+        }
+    }
+
+    private static void askFrom(int from, List<Asker> askers) {
+        int to = Math.min(askers.size(), Math.max(FIRST_ASKED, 2 * from));
+        askers.subList(from, to).forEach(Asker::ask);
+        if (to < askers.size()) {
+            CompletableFuture.delayedExecutor(WIDEN_MS, TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(() -> askFrom(to, askers));
         }
     }
 

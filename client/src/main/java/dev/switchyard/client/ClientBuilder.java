@@ -1,13 +1,16 @@
 package dev.switchyard.client;
 
 import dev.switchyard.client.api.Endpoints;
+import dev.switchyard.protocol.Settings;
 import dev.switchyard.routing.Carrier;
 import dev.switchyard.routing.EventRouter;
+import dev.switchyard.routing.GridRoute;
 import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.routing.Layout;
 import dev.switchyard.routing.LeaderDirectory;
 import dev.switchyard.routing.RoutingPolicy;
 import dev.switchyard.routing.RpcCarrier;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcClient;
@@ -20,6 +23,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of a {@link SwitchyardClient}. A URL and a token are required. */
@@ -140,11 +144,16 @@ public final class ClientBuilder {
             Layout layout = Bootstrap.layout(rpc, seeds, connectTimeout);
             directory.learn(layout);
             RoutingPolicy policy = RoutingPolicy.forClient(giveUpAfter);
-            Carrier carrier =
-                    new RpcCarrier(rpc, backfill ? IngestProtocol.BACKFILL : IngestProtocol.SUBMIT, giveUpAfter);
+            GridRoute route = new GridRoute(directory::leaderOrDenier, log -> false, Loops::nowMs);
+            int column = ThreadLocalRandom.current().nextInt(Settings.MAX_PARTITIONS);
+            route.use(layout.grid(), column);
+            directory.onLayout(newer -> route.use(newer.grid(), column));
+            Carrier carrier = route.carrier(
+                    new RpcCarrier(rpc, backfill ? IngestProtocol.BACKFILL : IngestProtocol.SUBMIT, giveUpAfter),
+                    new RpcCarrier(rpc, backfill ? IngestProtocol.RELAY_BACKFILL : IngestProtocol.RELAY, giveUpAfter));
             EventRouter router = new EventRouter(
                     layout.partitioner(),
-                    directory::leaderOrDenier,
+                    route,
                     carrier,
                     policy,
                     network.loops().next());

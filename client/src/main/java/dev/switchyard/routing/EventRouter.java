@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
  * guards the queues.
  */
 public final class EventRouter implements AutoCloseable {
-    private static final int MAX_REQUEST_BYTES = 2 << 20;
     /** Enough for a verdict, if the node only seems cut off because its neighbours are down. */
     private static final long CUT_OFF_PATIENCE_MS = 300;
     /** A node that has just started may not know of a split yet. */
@@ -200,7 +199,7 @@ public final class EventRouter implements AutoCloseable {
         int runs = 0;
         try {
             for (Map.Entry<String, List<Flight>> node : departures().entrySet()) {
-                sendAll(node.getKey(), node.getValue());
+                Run.inRequests(node.getValue(), flight -> flight.chunk.size(), some -> send(node.getKey(), some));
                 nodes++;
                 runs += node.getValue().size();
             }
@@ -233,6 +232,7 @@ public final class EventRouter implements AutoCloseable {
                 if (cutOff.getAsBoolean()) {
                     queue.giveUpOnOlder(nowMs - CUT_OFF_PATIENCE_MS, Setback.NO_LEADER);
                 }
+                queue.handoverGraceMs = leaders.handoverGraceMs();
                 queue.advance(leaders.leader(queue.group), nowMs, gather);
             }
         }
@@ -245,19 +245,6 @@ public final class EventRouter implements AutoCloseable {
             queues.stream()
                     .filter(queue -> queue.progress.isStalled(nowMs))
                     .forEach(queue -> queue.giveUpOnAll(Setback.STALLED));
-        }
-    }
-
-    private void sendAll(String address, List<Flight> flights) {
-        int from = 0;
-        int bytes = 0;
-        for (int to = 1; to <= flights.size(); to++) {
-            bytes += flights.get(to - 1).chunk.size();
-            if (to == flights.size() || bytes >= MAX_REQUEST_BYTES || to - from == Run.MAX_PER_REQUEST) {
-                send(address, flights.subList(from, to));
-                from = to;
-                bytes = 0;
-            }
         }
     }
 

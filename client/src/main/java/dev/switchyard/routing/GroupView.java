@@ -14,14 +14,30 @@ final class GroupView {
     private static final long NEVER = Long.MAX_VALUE;
 
     volatile @Nullable String leader;
-    /** Whether anyone has asked for this group's leader. */
+    /** Whether the group is to be watched. */
     volatile boolean wanted;
+    /** Whether anyone has asked for its leader since the last {@link #unaskedMs}. That spares the askers a clock. */
+    volatile boolean asked;
 
     private final Map<String, Claim> claimsByNode = new HashMap<>();
     private List<String> placed = List.of();
     private List<String> configured = List.of();
     private boolean confirmed;
     private long lostSinceMs = NEVER;
+    private long askedMs;
+
+    long unaskedMs(long nowMs) {
+        if (asked) {
+            asked = false;
+            askedMs = nowMs;
+        }
+        return nowMs - askedMs;
+    }
+
+    void giveUp() {
+        wanted = false;
+        lostSinceMs = NEVER;
+    }
 
     void place(List<String> replicas) {
         placed = replicas;

@@ -17,7 +17,7 @@ public final class IngestProtocol {
     public static final int COLLECT = 63;
     /** On the peer port only: replies with a page of the refused events of a log that the node leads. */
     public static final int LIST_REFUSALS = 64;
-    /** On the peer port only: as {@link #SUBMIT}, but the node passes each run on to its leader. */
+    /** As {@link #SUBMIT}, but the node passes each run on to its leader. */
     public static final int RELAY = 65;
 
     /** On the peer port only: appends refused events to a log that the node leads. */
@@ -31,6 +31,15 @@ public final class IngestProtocol {
 
     /** On the peer port only: as {@link #BACKFILL}, for events of the late list, which a closed log takes too. */
     public static final int BILL_LATE = 69;
+
+    /** As {@link #RELAY}, for a {@link #BACKFILL}. */
+    public static final int RELAY_BACKFILL = 70;
+
+    /** On the peer port only: a Java client's {@link #SUBMIT}, which a relay has passed on unchecked. */
+    public static final int CLIENT_SUBMIT = 71;
+
+    /** On the peer port only: the same for a {@link #BACKFILL}. */
+    public static final int CLIENT_BACKFILL = 72;
 
     /** How long a node holds a {@link #WATCH} while nothing changes. */
     public static final Duration WATCH_HOLD = Duration.ofSeconds(10);

@@ -21,13 +21,14 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Knows who leads each group that it has been asked about. It keeps one long poll open to each node that has a replica
+ * Knows who leads each group that it has lately been asked about. It keeps one long poll open to each node that has a replica
  * of such a group, so a healthy cluster costs next to nothing, and the survivors of an election report it at once even
  * if the old leader is frozen or cut off.
  */
@@ -45,8 +46,14 @@ public final class LeaderDirectory implements Leaders, AutoCloseable {
 
     private static final long SEEDS_TURN_MS = 3_000;
 
+    /** So few cost next to nothing, and spare the first event after a pause a search. */
+    private static final int WATCHES_ALWAYS_KEPT = 16;
+
+    static final long WATCH_UNASKED_MS = 30_000;
+
     private final Rpc rpc;
     private final List<String> seeds;
+    private final LongSupplier clockMs;
     private final ScheduledExecutorService loop = Loops.start("leader-directory");
     private final Map<GroupId, GroupView> groups = new ConcurrentHashMap<>();
     private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
@@ -69,6 +76,11 @@ public final class LeaderDirectory implements Leaders, AutoCloseable {
 
     /** The seeds are addresses of any nodes, on the port that the {@link Rpc} may call. */
     public LeaderDirectory(Rpc rpc, List<String> seeds) {
+        this(rpc, seeds, Loops::nowMs);
+    }
+
+    LeaderDirectory(Rpc rpc, List<String> seeds, LongSupplier clockMs) {
+        this.clockMs = clockMs;
         this.rpc = rpc;
         this.seeds = new ArrayList<>(seeds);
         Collections.shuffle(this.seeds);
@@ -78,6 +90,9 @@ public final class LeaderDirectory implements Leaders, AutoCloseable {
     @Override
     public @Nullable String leader(GroupId group) {
         GroupView view = view(group);
+        if (!view.asked) {
+            view.asked = true;
+        }
         if (!view.wanted) {
             view.wanted = true;
             reviewSoon();
@@ -128,10 +143,13 @@ public final class LeaderDirectory implements Leaders, AutoCloseable {
 
     private void review() {
         reviewDue.set(false);
-        long nowMs = Loops.nowMs();
+        long nowMs = clockMs.getAsLong();
         Set<String> needed = new HashSet<>();
         boolean anyLost = false;
         for (GroupView view : groups.values()) {
+            if (view.wanted && view.unaskedMs(nowMs) >= WATCH_UNASKED_MS && watches.size() > WATCHES_ALWAYS_KEPT) {
+                view.giveUp();
+            }
             if (view.wanted) {
                 needed.addAll(view.witnesses());
                 anyLost |= view.isLost(nowMs, LOST_AFTER_MS);

@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One log's chunks from intake to verdict: what is in flight, and what is sent again when. */
 final class LogQueue {
-    /** A leader that hands over in good order still answers what it holds. */
-    private static final long HANDOVER_GRACE_MS = 100;
-
     private static final long FIRST_PAUSE_MS = 10;
     private static final long MAX_LEADERLESS_PAUSE_MS = 80;
     private static final long MAX_PAUSE_MS = 1_000;
@@ -38,6 +35,7 @@ final class LogQueue {
     final GroupId group;
     final Intake intake;
     final LogProgress progress = new LogProgress();
+    long handoverGraceMs = Leaders.HANDOVER_GRACE_MS;
 
     private final RoutingPolicy policy;
     private final SendWindow window;
@@ -93,7 +91,7 @@ final class LogQueue {
             again.add(resting.remove().chunk);
         }
         long overdueMs = nowMs - policy.patienceMs();
-        boolean graceOver = nowMs - leaderSinceMs >= HANDOVER_GRACE_MS;
+        boolean graceOver = nowMs - leaderSinceMs >= handoverGraceMs;
         recall(flight -> flight.chunk.createdMs <= overdueMs || (graceOver && !flight.address.equals(leader)));
         releaseRepeating();
         giveUpOnWaiting(overdueMs, newestLeader == null ? Setback.NO_LEADER : lastSetback);

@@ -51,15 +51,23 @@ final class RoundBeat {
 
     /** The period grows with a round's cost, so that neither many nodes nor many logs make over 1,000 requests a second. */
     void called(int nodes, int runs) {
-        int choice = quickest;
+        periodMs = Math.max(PERIODS_MS[quickest], periodMs(nodes, runs));
+    }
+
+    static long periodMs(int nodes, int runs) {
+        int choice = 0;
         while (choice + 1 < PERIODS_MS.length && PERIODS_MS[choice] < nodes + runs / RUNS_PER_MS) {
             choice++;
         }
-        periodMs = PERIODS_MS[choice];
+        return PERIODS_MS[choice];
     }
 
     /** The first beat after this time. */
     long nextMs(long wallMs) {
+        return nextMs(wallMs, periodMs);
+    }
+
+    static long nextMs(long wallMs, long periodMs) {
         return wallMs + periodMs - Math.floorMod(wallMs + LEAD_MS, periodMs);
     }
 }

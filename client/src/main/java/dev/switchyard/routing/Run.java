@@ -7,11 +7,29 @@ import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Settings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /** Events of one partition, in {@link EventFormat}. */
 public record Run(int partition, Bytes events) {
     /** The most runs in one request. */
     public static final int MAX_PER_REQUEST = Settings.MAX_PARTITIONS;
+
+    private static final int FULL_REQUEST_BYTES = 2 << 20;
+
+    /** Divides the runs for one node, in order, among requests of a size that it takes. */
+    public static <T> void inRequests(List<T> runs, ToIntFunction<T> bytesOf, Consumer<List<T>> request) {
+        int from = 0;
+        int bytes = 0;
+        for (int to = 1; to <= runs.size(); to++) {
+            bytes += bytesOf.applyAsInt(runs.get(to - 1));
+            if (to == runs.size() || bytes >= FULL_REQUEST_BYTES || to - from == MAX_PER_REQUEST) {
+                request.accept(runs.subList(from, to));
+                from = to;
+                bytes = 0;
+            }
+        }
+    }
 
     /** A table of partitions and lengths, then the runs themselves, uncopied. */
     public static Bytes[] encode(List<Run> runs) {

@@ -106,7 +106,7 @@ class RefoundingTest {
     }
 
     private void hearOfTheFounding(int times) {
-        IntStream.range(0, times).forEach(time -> router.reconsider(new Layout(FOUNDED, List.of())));
+        IntStream.range(0, times).forEach(time -> router.reconsider(new Layout(FOUNDED, false, List.of())));
     }
 
     private void assertCountsOnce(CompletableFuture<BatchResult> result) {

@@ -25,7 +25,7 @@ class WireFuzzTest {
 
     @Test
     void layoutsAndClaimsSurviveTheWire() {
-        Layout layout = new Layout(new Partitioner(200, 200, 4), CLAIMS);
+        Layout layout = new Layout(new Partitioner(200, 200, 4), true, CLAIMS);
         assertThat(Layout.decode(layout.encode())).isEqualTo(layout);
         fuzz(layout.encode(), Layout::decode);
         fuzz(Claim.encode(CLAIMS), Claim::decode);

@@ -8,6 +8,8 @@ import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.routing.Carrier;
 import dev.switchyard.routing.EventRouter;
+import dev.switchyard.routing.Grid;
+import dev.switchyard.routing.GridRoute;
 import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.routing.Leaders;
 import dev.switchyard.routing.PartitionIngress;
@@ -32,7 +34,9 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** A node's way in for events: its gateway, and its side of the protocol that clients and other gateways speak. */
 public final class Ingest implements AutoCloseable {
@@ -45,8 +49,6 @@ public final class Ingest implements AutoCloseable {
     private static final Duration GATEWAY_PATIENCE = Duration.ofSeconds(5);
 
     private static final long MAX_GATEWAY_BYTES = 256L << 20;
-    /** In a larger cluster, a gateway sends through a {@link Relay}. */
-    private static final int MOST_DIRECT_NODES = Integer.getInteger("switchyard.mostDirectNodes", 128);
 
     private final ScheduledExecutorService loop = Loops.start("ingest");
     private final Settings settings;
@@ -58,13 +60,16 @@ public final class Ingest implements AutoCloseable {
     private final PartitionIngress localBackfill;
     private final PartitionIngress backfillFromClients;
     private final PartitionIngress localLateBill;
+    private final String name;
+    private final GridRoute route;
     private final Relay relay;
+    private final Relay backfillRelay;
+    private final Relay clientRelay;
+    private final Relay clientBackfillRelay;
     private final EventRouter toLeaders;
-    private final EventRouter toRelays;
     private final EventRouter backfillToLeaders;
     private final EventRouter lateBillToLeaders;
     private final Refusals refusals;
-    private volatile boolean large;
 
     /**
      * @param routing the event loop that sends events on, best that of the sockets of {@code peers}
@@ -105,37 +110,43 @@ public final class Ingest implements AutoCloseable {
         RoutingPolicy policy = RoutingPolicy.forGateway(
                 GATEWAY_PATIENCE,
                 Math.min(MAX_GATEWAY_BYTES, Runtime.getRuntime().maxMemory() / 16));
-        toLeaders = new EventRouter(
-                settings.partitioner(),
-                leaders,
-                carrier(self, local, new RpcCarrier(peers).telling(gauge::heard)),
-                policy,
-                routing);
-        Carrier backfills =
-                carrier(self, localBackfill, new RpcCarrier(peers, IngestProtocol.BACKFILL).telling(gauge::heard));
-        backfillToLeaders = new EventRouter(settings.partitioner(), leaders, backfills, policy, routing);
+        name = config.self().name();
+        route = new GridRoute(leaders, scout::leads, Loops::nowMs);
+        IntFunction<Carrier> calling = method -> new RpcCarrier(peers, method).telling(gauge::heard);
+        Relay.Host host = new Relay.Host(self, leaders, () -> new Grid(logs()), policy.maxBytes(), routing);
+        relay = new Relay(host, local, calling.apply(IngestProtocol.SUBMIT));
+        backfillRelay = new Relay(host, localBackfill, calling.apply(IngestProtocol.BACKFILL));
+        clientRelay = new Relay(host, fromClients, calling.apply(IngestProtocol.CLIENT_SUBMIT));
+        clientBackfillRelay = new Relay(host, backfillFromClients, calling.apply(IngestProtocol.CLIENT_BACKFILL));
+        Carrier events = route.carrier(
+                carrier(self, local, calling.apply(IngestProtocol.SUBMIT)),
+                carrier(self, relay, calling.apply(IngestProtocol.RELAY)));
+        toLeaders = new EventRouter(settings.partitioner(), route, events, policy, routing);
+        Carrier backfills = route.carrier(
+                carrier(self, localBackfill, calling.apply(IngestProtocol.BACKFILL)),
+                carrier(self, backfillRelay, calling.apply(IngestProtocol.RELAY_BACKFILL)));
+        backfillToLeaders = new EventRouter(settings.partitioner(), route, backfills, policy, routing);
         localLateBill = lateBill;
         Carrier lateBills = carrier(self, localLateBill, new RpcCarrier(peers, IngestProtocol.BILL_LATE));
         lateBillToLeaders = new EventRouter(settings.partitioner(), leaders, lateBills, policy, routing);
-        relay = new Relay(toLeaders, routing);
-        toRelays = new EventRouter(
-                settings.partitioner(),
-                new RelayChoice(self, this::logs, leaders, Loops::nowMs),
-                carrier(self, relay, new RpcCarrier(peers, IngestProtocol.RELAY)),
-                policy,
-                routing);
     }
 
     /** Starts answering. The client port must admit only what {@link #admits} does. */
     public void serve(RpcRegistry clientPort, RpcRegistry peerPort) {
         serve(clientPort, Member::clientAddress, fromClients);
         serve(peerPort, Member::peerAddress, local);
-        peerPort.register(IngestProtocol.RELAY, request -> submissions.submit(relay, request));
+        peerPort.register(IngestProtocol.RELAY, submissions.reusingArrays(relay));
+        peerPort.register(IngestProtocol.RELAY_BACKFILL, request -> submissions.submit(backfillRelay, request));
+        clientPort.register(IngestProtocol.RELAY, submissions.reusingArrays(clientRelay));
+        clientPort.register(IngestProtocol.RELAY_BACKFILL, request -> submissions.submit(clientBackfillRelay, request));
+        peerPort.register(IngestProtocol.CLIENT_SUBMIT, submissions.reusingArrays(fromClients));
+        peerPort.register(IngestProtocol.CLIENT_BACKFILL, request -> submissions.submit(backfillFromClients, request));
         clientPort.register(IngestProtocol.BACKFILL, request -> submissions.submit(backfillFromClients, request));
         peerPort.register(IngestProtocol.BACKFILL, request -> submissions.submit(localBackfill, request));
         peerPort.register(IngestProtocol.BILL_LATE, request -> submissions.submit(localLateBill, request));
         refusals.serve(peerPort);
-        loop.scheduleWithFixedDelay(this::look, 0, LOOK_MS, TimeUnit.MILLISECONDS);
+        look(); // Before any event, which would otherwise call every leader.
+        loop.scheduleWithFixedDelay(this::look, LOOK_MS, LOOK_MS, TimeUnit.MILLISECONDS);
     }
 
     /** See {@link EventRouter#giveUpSoonWhen}. */
@@ -161,7 +172,7 @@ public final class Ingest implements AutoCloseable {
         return new Gateway() {
             @Override
             public CompletableFuture<BatchResult> submit(Bytes events, int count) {
-                return (large ? toRelays : toLeaders).submit(events, count, Map.of());
+                return toLeaders.submit(events, count, Map.of());
             }
 
             @Override
@@ -182,7 +193,10 @@ public final class Ingest implements AutoCloseable {
 
     /** The bytes of events that the gateway holds while they await verdicts. */
     public long gatewayBytes() {
-        return routers().stream().mapToLong(EventRouter::heldBytes).sum();
+        return routers().stream().mapToLong(EventRouter::heldBytes).sum()
+                + Stream.of(relay, backfillRelay, clientRelay, clientBackfillRelay)
+                        .mapToLong(Relay::heldBytes)
+                        .sum();
     }
 
     @Override
@@ -193,7 +207,7 @@ public final class Ingest implements AutoCloseable {
     }
 
     private List<EventRouter> routers() {
-        return List.of(lateBillToLeaders, backfillToLeaders, toRelays, toLeaders);
+        return List.of(lateBillToLeaders, backfillToLeaders, toLeaders);
     }
 
     private Carrier carrier(String self, PartitionIngress here, Carrier elsewhere) {
@@ -214,6 +228,8 @@ public final class Ingest implements AutoCloseable {
         scout.look();
         int logs = logs();
         routers().forEach(router -> router.growTo(logs));
-        large = link.members().size() > MOST_DIRECT_NODES;
+        // By rank and not by a hash, so that every relay has as many gateways.
+        int column = link.members().stream().map(Member::name).toList().indexOf(name);
+        route.use(scout.hasGrid() ? new Grid(logs) : null, column < 0 ? name.hashCode() : column);
     }
 }

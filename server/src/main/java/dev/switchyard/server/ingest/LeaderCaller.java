@@ -42,8 +42,9 @@ public final class LeaderCaller implements GroupCaller, AutoCloseable {
         directory = new LeaderDirectory(
                 rpc, Stream.concat(founders, others).distinct().toList());
         directory.onChange(() -> calls.forEach(Call::send));
-        // A timer wakes the thread only if it is the next one due. With this one ahead, that of a call is not.
-        var unused = loop.scheduleWithFixedDelay(() -> {}, 1, 1, TimeUnit.SECONDS);
+        // Asking keeps a long call's group watched. And with this timer ahead, that of a call does not wake the thread.
+        var unused = loop.scheduleWithFixedDelay(
+                () -> calls.forEach(call -> directory.leader(call.group)), 1, 1, TimeUnit.SECONDS);
     }
 
     @Override

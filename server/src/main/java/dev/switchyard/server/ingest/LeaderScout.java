@@ -1,9 +1,11 @@
 package dev.switchyard.server.ingest;
 
 import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.routing.Claim;
+import dev.switchyard.routing.Grid;
 import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.routing.Layout;
 import dev.switchyard.server.NodeConfig;
@@ -15,14 +17,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Tells clients and other nodes where groups are, and who this node's replicas believe to lead them. */
 final class LeaderScout {
+    /** In a larger cluster, senders go through the {@link Grid}. See {@code journal/grid.md}. */
+    private static final int MOST_DIRECT_NODES = Integer.getInteger("switchyard.mostDirectNodes", 128);
+
     private final NodeConfig config;
     private final ClusterLink link;
     private final Supplier<List<ReplicaStatus>> replicas;
@@ -30,6 +37,7 @@ final class LeaderScout {
     private List<Claim> claimsByName = List.of();
     private List<Member> members = List.of();
     private int portsTold;
+    private volatile Set<GroupId> led = Set.of();
 
     private record Port(Function<Member, String> address, LeaderReports reports) {}
 
@@ -58,11 +66,24 @@ final class LeaderScout {
         List<Member> known = link.members();
         if (!claims.equals(claimsByName) || !known.equals(members) || portsTold != ports.size()) {
             claimsByName = claims;
+            led = claims.stream()
+                    .filter(claim -> config.self().name().equals(claim.leader()))
+                    .map(Claim::group)
+                    .collect(Collectors.toUnmodifiableSet());
             members = known;
             portsTold = ports.size();
             ports.forEach(port -> port.reports.publish(withAddresses(claims, port)));
         }
         ports.forEach(port -> port.reports.release(Loops.nowMs()));
+    }
+
+    /** As of the last look. */
+    boolean leads(GroupId group) {
+        return led.contains(group);
+    }
+
+    boolean hasGrid() {
+        return link.members().size() > MOST_DIRECT_NODES;
     }
 
     private Claim claim(ReplicaStatus status) {
@@ -77,6 +98,7 @@ final class LeaderScout {
         Settings settings = config.charter().settings();
         return new Layout(
                 settings.partitioner().withLogs(link.timeline().routing().logs(settings)),
+                hasGrid(),
                 withAddresses(placement, port));
     }
 

@@ -1,13 +1,16 @@
 package dev.switchyard.server.ingest;
 
-import dev.switchyard.client.BatchResult;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.EventReader;
-import dev.switchyard.protocol.MalformedException;
-import dev.switchyard.protocol.Verdict;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Verdicts;
-import dev.switchyard.routing.EventRouter;
+import dev.switchyard.protocol.Verdicts.Outcome;
+import dev.switchyard.routing.Carrier;
+import dev.switchyard.routing.Grid;
+import dev.switchyard.routing.Leaders;
 import dev.switchyard.routing.PartitionIngress;
+import dev.switchyard.routing.Run;
+import dev.switchyard.transport.Failures;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.TaskLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,94 +19,142 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
 
 /**
- * The middle step in a large cluster, where a gateway that called every leader would send an event or two in each call.
- * A gateway sends all its events for a block of logs to one node, which {@link RelayChoice} names. That node gathers them
- * with other gateways', and calls the block's leaders once a beat.
+ * The middle step in the {@link Grid}. It gathers many senders' runs, and calls each of their leaders once a beat. It never
+ * looks into a run or sends one twice, so a sender gets the answer that it would have had from the leader, and decides what
+ * to do about it.
  */
 final class Relay implements PartitionIngress {
-    private static final long PERIOD_MS = 100;
-    /**
-     * Routers send 10 ms before a multiple of their period. So this is half a period after the gateways' round, and just
-     * before one of this node's. A clock that is wrong costs an ack at most one period.
-     */
-    private static final long PHASE_MS = 37;
+    /** One leader may hold this part of the room, so that one which has stopped cannot crowd out the rest. */
+    private static final int ONE_LEADER_IN = 4;
 
-    private final EventRouter toLeaders;
-    private final ScheduledExecutorService loop;
-    private List<Gathered> gathered = new ArrayList<>();
+    private static final long NEVER = Long.MAX_VALUE;
 
-    private record Gathered(Bytes events, CompletableFuture<Verdicts> answer) {}
+    /** What all relays of a node share. */
+    record Host(String address, Leaders leaders, Supplier<Grid> grid, long maxBytes, ScheduledExecutorService loop) {}
 
-    /**
-     * @param toLeaders must not resend what a leader has looked at, so that a run is judged at one log time
-     * @param loop that router's, so that none of its rounds comes between the runs of one beat
-     */
-    Relay(EventRouter toLeaders, ScheduledExecutorService loop) {
-        this.toLeaders = toLeaders;
-        this.loop = loop;
+    private final Host host;
+    private final PartitionIngress here;
+    private final Carrier elsewhere;
+    private final Map<String, Long> bytesByLeader = new HashMap<>();
+    /** Only the loop touches it. */
+    private final List<Passage> sent = new ArrayList<>();
+
+    private List<Passage> gathered = new ArrayList<>();
+    private long heldBytes;
+    private boolean beating;
+
+    private static final class Passage {
+        final CompletableFuture<Verdicts> answer = new CompletableFuture<>();
+        final Run run;
+        final String leader;
+        long deposedMs = NEVER;
+
+        Passage(Run run, String leader) {
+            this.run = run;
+            this.leader = leader;
+        }
     }
 
-    /** The run is one chunk of another router, which this one therefore keeps whole. */
+    Relay(Host host, PartitionIngress here, Carrier elsewhere) {
+        this.host = host;
+        this.here = here;
+        this.elsewhere = elsewhere;
+    }
+
     @Override
-    public synchronized CompletableFuture<Verdicts> submit(int partition, Bytes events) {
-        if (gathered.isEmpty()) {
-            long waitMs = Math.floorMod(PHASE_MS - System.currentTimeMillis(), PERIOD_MS);
-            loop.schedule(TaskLoop.guarded(this::passOn), waitMs, TimeUnit.MILLISECONDS);
+    public CompletableFuture<Verdicts> submit(int partition, Bytes events) {
+        String leader = host.leaders.leader(GroupId.partition(partition));
+        if (leader == null) {
+            return CompletableFuture.completedFuture(Verdicts.of(Outcome.NOT_LEADER));
         }
-        Gathered run = new Gathered(events, new CompletableFuture<>());
-        gathered.add(run);
-        return run.answer;
+        return leader.equals(host.address)
+                ? here.submit(partition, events)
+                : gather(new Passage(new Run(partition, events), leader));
     }
 
-    private synchronized List<Gathered> take() {
-        List<Gathered> runs = gathered;
-        gathered = new ArrayList<>(runs.size());
-        return runs;
+    synchronized long heldBytes() {
+        return heldBytes;
     }
 
-    private void passOn() {
-        for (Gathered run : take()) {
-            try {
-                toLeaders
-                        .submit(run.events, count(run.events), Map.of())
-                        .thenAccept(result -> run.answer.complete(verdicts(result)));
-            } catch (MalformedException e) {
-                run.answer.complete(Verdicts.of(Verdicts.Outcome.MALFORMED));
+    private synchronized CompletableFuture<Verdicts> gather(Passage passage) {
+        if (heldBytes >= host.maxBytes
+                || bytesByLeader.getOrDefault(passage.leader, 0L) >= host.maxBytes / ONE_LEADER_IN) {
+            return CompletableFuture.completedFuture(Verdicts.of(Outcome.OVERLOADED));
+        }
+        hold(passage, 1);
+        gathered.add(passage);
+        if (!beating) {
+            awaitBeat();
+        }
+        return passage.answer.whenComplete((verdicts, never) -> hold(passage, -1));
+    }
+
+    private synchronized void hold(Passage passage, long sign) {
+        long bytes = sign * passage.run.events().length();
+        heldBytes += bytes;
+        bytesByLeader.merge(passage.leader, bytes, Long::sum);
+    }
+
+    private synchronized void awaitBeat() {
+        beating = true;
+        // A timer may fire a little early by the wall clock.
+        long wallMs = System.currentTimeMillis();
+        long waitMs = host.grid.get().nextRelayBeatMs(wallMs + 1) - wallMs;
+        host.loop.schedule(TaskLoop.guarded(this::onBeat), waitMs, TimeUnit.MILLISECONDS);
+    }
+
+    private synchronized List<Passage> takeGathered() {
+        List<Passage> taken = gathered;
+        gathered = new ArrayList<>(taken.size());
+        beating = false;
+        if (!taken.isEmpty() || !sent.isEmpty()) {
+            awaitBeat();
+        }
+        return taken;
+    }
+
+    private void onBeat() {
+        long nowMs = Loops.nowMs();
+        sent.removeIf(passage -> passage.answer.isDone());
+        List<Passage> leaving = takeGathered();
+        sent.forEach(passage -> abandonIfDeposed(passage, nowMs));
+        sent.addAll(leaving);
+        Map<String, List<Passage>> byLeader = new HashMap<>();
+        leaving.forEach(passage -> byLeader.computeIfAbsent(passage.leader, unused -> new ArrayList<>())
+                .add(passage));
+        byLeader.forEach((leader, all) ->
+                Run.inRequests(all, passage -> passage.run.events().length(), some -> send(leader, some)));
+    }
+
+    /** The sender watches only its relays, so it cannot know that a frozen leader has been replaced. */
+    private void abandonIfDeposed(Passage passage, long nowMs) {
+        String leader = host.leaders.leader(GroupId.partition(passage.run.partition()));
+        if (leader != null && !leader.equals(passage.leader)) {
+            passage.deposedMs = Math.min(passage.deposedMs, nowMs);
+            if (nowMs - passage.deposedMs >= host.leaders.handoverGraceMs()) {
+                passage.answer.complete(Verdicts.of(Outcome.IN_DOUBT));
             }
         }
     }
 
-    private static int count(Bytes events) {
-        int count = 0;
-        for (EventReader event = new EventReader(events); event.next(); ) {
-            count++;
+    private void send(String leader, List<Passage> passages) {
+        List<CompletableFuture<Verdicts>> answers = elsewhere.carry(
+                leader, passages.stream().map(passage -> passage.run).toList());
+        for (int run = 0; run < passages.size(); run++) {
+            CompletableFuture<Verdicts> answer = passages.get(run).answer;
+            answers.get(run)
+                    .whenComplete((verdicts, failure) ->
+                            answer.complete(failure == null ? verdicts : Verdicts.of(outcomeOf(failure))));
         }
-        return count;
     }
 
-    private static Verdicts verdicts(BatchResult result) {
-        // One reply cannot speak for a run that a split has divided between two logs.
-        if (IntStream.range(1, result.size()).anyMatch(event -> result.loggedAtS(event) != result.loggedAtS(0))) {
-            return Verdicts.of(Verdicts.Outcome.IN_DOUBT);
-        }
-        if (IntStream.range(0, result.size())
-                .allMatch(event -> result.verdict(event) == Verdict.UNKNOWN && !result.wasInDoubt(event))) {
-            return Verdicts.of(result.overloaded() ? Verdicts.Outcome.OVERLOADED : Verdicts.Outcome.NOT_LEADER);
-        }
-        byte[] codes = new byte[result.size()];
-        Map<Integer, String> details = new HashMap<>();
-        for (int event = 0; event < codes.length; event++) {
-            codes[event] = result.mayHaveCounted(event)
-                    ? Verdict.MAY_HAVE_COUNTED
-                    : result.verdict(event).code();
-            String problem = result.problem(event);
-            if (problem != null) {
-                details.put(event, problem);
-            }
-        }
-        return new Verdicts(Verdicts.Outcome.JUDGED, result.loggedAtS(0), codes, details);
+    private static Outcome outcomeOf(Throwable failure) {
+        return switch (Failures.of(failure).kind()) {
+            case UNREACHABLE, NOT_LEADER, DENIED -> Outcome.NOT_LEADER;
+            case NO_REPLY, FAILED -> Outcome.IN_DOUBT;
+        };
     }
 }

@@ -11,6 +11,7 @@ import dev.switchyard.protocol.Verdicts;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -47,9 +48,14 @@ abstract class IngestFixture {
     }
 
     CompletableFuture<BatchResult> post(int node, int from, int to, Instant time) {
+        List<UsageEvent> events =
+                IntStream.range(from, to).mapToObj(IngestFixture::event).toList();
+        return cluster.nodes.get(node).ingest.gateway().submit(run(events, time), to - from);
+    }
+
+    static Bytes run(List<UsageEvent> events, Instant time) {
         Encoder run = new Encoder();
-        for (int id = from; id < to; id++) {
-            UsageEvent event = event(id);
+        for (UsageEvent event : events) {
             EventFormat.write(
                     run,
                     EventFormat.nanos(time.getEpochSecond(), 0),
@@ -57,10 +63,10 @@ abstract class IngestFixture {
                     Bytes.utf8(event.meter()),
                     Bytes.utf8(event.source()),
                     Bytes.utf8(event.id()),
-                    new Amount().set(id, 0),
+                    new Amount().set(Long.parseLong(event.id().substring("id-".length())), 0),
                     Bytes.EMPTY);
         }
-        return cluster.nodes.get(node).ingest.gateway().submit(run.bytes(), to - from);
+        return run.bytes();
     }
 
     /** From now on the first node accepts events and never says so. */

@@ -4,6 +4,7 @@ import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.core.refusal.RefusalList;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.cloudevents.InvalidEvent;
@@ -31,7 +32,11 @@ public final class Refusals implements AutoCloseable {
     private static final long MAX_WAITING_BYTES =
             Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 32);
 
+    /** A node keeps its invalid events in so many logs, or it would come to call every leader. */
+    private static final int MOST_LOGS = 12;
+
     private final ClusterLink link;
+    private final int firstLog;
     private final IntSupplier logs;
     private final RemoteLists remote;
     private final ListService service;
@@ -44,6 +49,7 @@ public final class Refusals implements AutoCloseable {
 
     public Refusals(NodeConfig config, Rpc peers, GroupCaller caller, ClusterLink link, LedLists led) {
         this.link = link;
+        firstLog = ThreadLocalRandom.current().nextInt(Settings.MAX_PARTITIONS);
         logs = () -> link.timeline().routing().logs(config.charter().settings());
         remote = new RemoteLists(caller);
         service = new ListService(led);
@@ -93,7 +99,7 @@ public final class Refusals implements AutoCloseable {
     /** Any log will do, since a listing merges them by identity. */
     private CompletableFuture<Void> keep(List<Refusal> invalid, long dropped) {
         long untold = dropped + skipped.getAndSet(0);
-        int log = ThreadLocalRandom.current().nextInt(logs.getAsInt());
+        int log = (firstLog + ThreadLocalRandom.current().nextInt(MOST_LOGS)) % logs.getAsInt();
         return ifThereIsRoom(
                 invalid.stream().mapToLong(Refusal::mostBytes).sum(),
                 () -> remote.append(log, RefusalList.INVALID_OR_EARLY, invalid, untold, false),
