@@ -30,6 +30,9 @@ final class HttpConnection {
 
     private final Shared shared;
     private final EventLoop loop;
+    /** Where it sends, unless that node is silent. */
+    private int home;
+
     private int node;
     private @Nullable ChannelFuture connection;
     private @Nullable Delivery delivery;
@@ -38,6 +41,7 @@ final class HttpConnection {
 
     record Shared(
             HttpDialer dialer,
+            SilentNodes silence,
             Function<Batch, ByteBuf> bodies,
             Consumer<HttpConnection> onIdle,
             Consumer<String> problems) {}
@@ -47,7 +51,8 @@ final class HttpConnection {
     HttpConnection(Shared shared, EventLoop loop, int number) {
         this.shared = shared;
         this.loop = loop;
-        node = number % shared.dialer().nodes();
+        home = number % shared.dialer().nodes();
+        node = home;
     }
 
     void post(Batch batch, ByteBuf body, Runnable done) {
@@ -68,7 +73,23 @@ final class HttpConnection {
                 .awaitUninterruptibly();
     }
 
+    /** Sends elsewhere what waits for that node. */
+    void leave(int silent) {
+        loop.execute(() -> {
+            if (node == silent) {
+                disconnect();
+                retryInDoubt(0);
+            }
+        });
+    }
+
     private void attempt(Batch batch, ByteBuf body) {
+        int answering = shared.silence().firstAnswering(home);
+        if (answering != node) {
+            disconnect();
+            node = answering;
+        }
+        shared.silence().asked(node);
         FullHttpRequest request = shared.dialer().request(node, HttpMethod.POST, "/v1/events", body);
         String type = batch.size == 1 ? "application/cloudevents+json" : "application/cloudevents-batch+json";
         request.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
@@ -89,6 +110,7 @@ final class HttpConnection {
     }
 
     private void replied(FullHttpResponse reply, Batch batch) throws IOException {
+        shared.silence().heard(node);
         int status = reply.status().code();
         boolean hasResults = RESULTS.get().read(reply.content(), batch);
         endAttempt();
@@ -110,10 +132,14 @@ final class HttpConnection {
     private void failed(Channel channel) {
         if (isCurrent(channel)) {
             moveOn();
-            if (endAttempt()) {
-                markDoubts();
-                retryAfter(RETRY_MS);
-            }
+            retryInDoubt(RETRY_MS);
+        }
+    }
+
+    private void retryInDoubt(long delayMs) {
+        if (endAttempt()) {
+            markDoubts();
+            retryAfter(delayMs);
         }
     }
 
@@ -123,7 +149,7 @@ final class HttpConnection {
 
     private void moveOn() {
         disconnect();
-        node = (node + 1) % shared.dialer().nodes();
+        home = (node + 1) % shared.dialer().nodes();
     }
 
     private void disconnect() {

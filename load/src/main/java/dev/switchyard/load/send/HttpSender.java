@@ -11,18 +11,23 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 
 /** Posts JSON over a fixed number of connections, spread over the nodes, each with one request at a time. */
 public final class HttpSender implements Sender {
+    private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(6);
+
     private final Network network;
+    private final TimedGets probes;
     private final double gzippedShare;
     private final List<HttpConnection> connections = new ArrayList<>();
     private final BlockingQueue<HttpConnection> idle;
@@ -42,11 +47,17 @@ public final class HttpSender implements Sender {
         idle = new LinkedBlockingQueue<>(connectionCount);
         HttpDialer dialer = new HttpDialer(endpoints);
         network = new Network(threads);
-        HttpConnection.Shared shared = new HttpConnection.Shared(dialer, this::body, idle::add, problems);
+        probes = new TimedGets(endpoints, PROBE_TIMEOUT);
+        SilentNodes silence = new SilentNodes(
+                dialer.nodes(),
+                node -> probes.get(node, "/healthz"),
+                node -> connections.forEach(connection -> connection.leave(node)));
+        HttpConnection.Shared shared = new HttpConnection.Shared(dialer, silence, this::body, idle::add, problems);
         for (int i = 0; i < connectionCount; i++) {
             connections.add(new HttpConnection(shared, network.loops().next(), i));
         }
         idle.addAll(connections);
+        network.loops().scheduleWithFixedDelay(silence::tick, 0, SilentNodes.TICK_MS, TimeUnit.MILLISECONDS);
     }
 
     @Override
@@ -86,5 +97,6 @@ public final class HttpSender implements Sender {
     public void close() {
         connections.forEach(HttpConnection::giveUp);
         network.close();
+        probes.close();
     }
 }
