@@ -65,6 +65,7 @@ public final class PartitionLeader {
     private Draft draft = new Draft(0, new Fingerprints());
     private final ArrayDeque<Fingerprints> spareLists = new ArrayDeque<>();
     private long inFlightBytes;
+    private long roomBytes = Long.MAX_VALUE;
     private final ByteRate rate = new ByteRate();
     private final BatchTimer timer = new BatchTimer();
     private final BufferUse buffers = new BufferUse();
@@ -182,8 +183,13 @@ public final class PartitionLeader {
         return admission != null;
     }
 
+    /** Bounds the entries that wait to be applied, however fast the log is. They may pass it by a batch. */
+    public void limitUnapplied(long bytes) {
+        roomBytes = Math.max(FULL_BATCH_BYTES, bytes);
+    }
+
     private boolean isBackedUp(long nowMs) {
-        return inFlightBytes > Math.max(MAX_UNAPPLIED_BYTES, rate.bytesIn(UNAPPLIED_MS, nowMs))
+        return inFlightBytes > Math.min(roomBytes, Math.max(MAX_UNAPPLIED_BYTES, rate.bytesIn(UNAPPLIED_MS, nowMs)))
                 || inFlight.size() >= MAX_UNAPPLIED_BATCHES;
     }
 

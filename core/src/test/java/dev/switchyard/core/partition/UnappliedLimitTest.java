@@ -57,6 +57,15 @@ class UnappliedLimitTest {
     }
 
     @Test
+    void aFastLogIsGivenNoMoreThanItsShareOfTheHeap() {
+        leader.limitUnapplied(4 << 20);
+        carryForASecond(50);
+        carryForASecond(50);
+
+        assertThat(stall()).isBetween(4.0, 7.0);
+    }
+
+    @Test
     void aLogThatHasAppliedNothingForASecondCountsAsSlowAgain() {
         carryForASecond(50);
         nowMs += 1000;

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One stretch of leading a partition: it takes events, and feeds every lane that the ledger waits for. */
 final class Leadership implements CommitLine.Subscriber {
+    /** For all the logs that a node leads. */
+    private static final long UNAPPLIED_BYTES = Runtime.getRuntime().maxMemory() / 16;
+
     private final int partition;
     private final LocalLog source;
     private final Partitions.Shared node;
@@ -122,6 +125,7 @@ final class Leadership implements CommitLine.Subscriber {
             return;
         }
         long nowMs = Loop.nowMs();
+        leader.limitUnapplied(UNAPPLIED_BYTES / Math.max(1, node.leading().get()));
         long dueMs = leader.poll(node.timeline().get(), node.cadence(partition), nowMs);
         if (dueMs < timerAtMs) {
             if (timer != null) {
