@@ -12,7 +12,8 @@ final class Hearing {
     /** By then it has asked, and a quick answer has come. */
     private static final int USUAL_QUIET_MS = RatisSettings.TICK_MS * 5 / 2;
 
-    private static final int CUT_OFF_MS = 1_000;
+    /** By then it has asked in vain for two ticks, and the others are about to elect without it. */
+    private static final int CUT_OFF_MS = ASK_AFTER_MS + 2 * RatisSettings.TICK_MS;
     /** A new JVM stalls before it has had the time to measure that. */
     private static final int FIRST_STALL_MS = 150;
     /** Anything longer was a fault, and says nothing of how busy the machines are. */

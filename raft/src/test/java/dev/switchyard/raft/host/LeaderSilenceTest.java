@@ -56,6 +56,17 @@ class LeaderSilenceTest {
     }
 
     @Test
+    void aNodeKnowsThatItIsCutOffByTheTimeTheOthersElect() {
+        neighbourAnswers = false;
+        leaderCalls = false;
+
+        run(400);
+        assertThat(hearing.isCutOff()).isFalse();
+        run(500);
+        assertThat(hearing.isCutOff()).isTrue();
+    }
+
+    @Test
     void aNodeThatWasFrozenNeitherBlamesItsLeaderNorIsSlowAtTheNextFault() {
         nowMs += 10_000;
         hearing.tick();
