@@ -6,6 +6,6 @@
 
 **Cause.** Each start finished the removal again, and with it wrote the tombstone that it had just read.
 
-**Fix.** A start only deletes what is left. A node with an empty folder still exits: it has nothing to serve, and nothing to lose.
+**Fix.** A start only deletes what is left. A node with an empty folder exited too, and now waits for room before it does anything else.
 
-**Test.** `MoveTest.aNodeThatHasGivenUpAReplicaStartsOnAFullDisk`.
+**Test.** `MoveTest.aNodeThatHasGivenUpAReplicaStartsOnAFullDisk`, and `DiskRoomTest` in `raft`.

@@ -15,4 +15,4 @@ It could not make a new one, since nothing was committed without a second replic
 
 **Wrong guess.** Flipping, zeroing and truncating indexes on all nodes had passed a dozen times. A sound peer or the next trim always hid it.
 
-**Left.** The same faults with damage in a segment should still stop the log, by reasoning: a segment cannot be made again.
+**Left.** A segment cannot be made again, so [its damage is borne](N-stalls-beside-a-dead-member.md).

@@ -5,14 +5,20 @@ import java.io.SyncFailedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Tells a full disk, which is worth waiting for, from a broken one. */
 public final class DiskRoom {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskRoom.class);
+
     /** The system's words for a full file system, a spent quota, and a process's limit on the size of files. */
     private static final List<String> ERRORS = List.of("No space left on device", "quota exceeded", "File too large");
 
     /** With less, a replica that opened would only close again. */
     private static final int PROBE_BYTES = 1 << 20;
+
+    private static final long RETRY_MS = 500;
 
     private DiskRoom() {}
 
@@ -32,6 +38,25 @@ public final class DiskRoom {
             }
         }
         return false;
+    }
+
+    /** Makes the folder, and blocks until it takes a new file. */
+    public static void await(Path folder) throws IOException, InterruptedException {
+        for (boolean told = false; ; told = true) {
+            try {
+                Files.createDirectories(folder);
+                require(folder);
+                return;
+            } catch (IOException e) {
+                if (!ranOut(e)) {
+                    throw e;
+                }
+                if (!told) {
+                    LOG.warn("The disk of {} is full. The node starts by itself once there is room", folder);
+                }
+            }
+            Thread.sleep(RETRY_MS);
+        }
     }
 
     /** Throws unless the folder takes a new file. It writes one, since the count of free bytes shows no quota. */

@@ -6,6 +6,7 @@ import dev.switchyard.cli.Subcommand;
 import dev.switchyard.cli.local.Ports;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.raft.DiskRoom;
 import dev.switchyard.server.Node;
 import dev.switchyard.server.NodeConfig;
 import java.io.IOException;
@@ -102,7 +103,7 @@ public final class NodeCommand implements Subcommand {
         }
     }
 
-    private NodeConfig config() throws IOException {
+    private NodeConfig config() throws IOException, InterruptedException {
         Charter charter = CharterFile.read(charterFile);
         Member self = self(charter);
         DataFolders.requireUsable(data);
@@ -115,7 +116,10 @@ public final class NodeCommand implements Subcommand {
         Duration offset = ClockOffset.parse(clockOffset);
         List<String> peers = seeds.stream().map(Members::peerAddress).toList();
         Ports.requireFree(listenOn, self);
-        Files.createDirectories(data);
+        // A node that holds replicas can answer for them without any room.
+        if (!Files.isDirectory(data.resolve("logs"))) {
+            DiskRoom.await(data);
+        }
         return new NodeConfig(charter, self, listenOn, peers, data.toAbsolutePath(), found, certs, offset);
     }
 

@@ -102,6 +102,16 @@ public final class Promises {
         return voteOut.stance(gate, members);
     }
 
+    /**
+     * All that a replica can say while its log is closed: that it stands by no exclusion. Null if it does. Only
+     * {@link #weighExclusion} may take this, since a gate would read it as an empty log.
+     */
+    public synchronized @Nullable Report withdrawal() {
+        return voteOut.exclusion().stands()
+                ? null
+                : Report.withoutLog(self, incarnation(), peers.all(), voteOut.exclusion());
+    }
+
     /** For a run after another in one process, whose gate stays open though the disk may have lost its term and vote. */
     public synchronized void keepTerm(Gate gate) {
         gate.refuseVotesThrough(term);

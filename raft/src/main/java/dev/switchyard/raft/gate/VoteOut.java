@@ -81,6 +81,16 @@ public final class VoteOut {
     }
 
     /**
+     * For a replica that has no room for any other step, and would otherwise keep the member out. Call it only while no step is
+     * being stored.
+     */
+    public synchronized void withdraw() {
+        if (exclusion.stands()) {
+            due = exclusion.at(Stage.WITHDRAWN);
+        }
+    }
+
+    /**
      * Takes reports of peers, and makes the next step {@link #due}.
      *
      * @param durable the last entry on this disk

@@ -375,10 +375,11 @@ final class Appender extends LogAppenderBase {
         probing = true;
         Manifest snapshot = engine.snapshots().latest();
         if (!isInLog(next) && snapshot != null) {
-            if (engine.snapshots().damagedFile() != null) {
-                return;
+            boolean damaged = engine.snapshots().damagedFile() != null;
+            if (damaged && engine.loading().restored() != Restorer.Outcome.MAKING_DO) {
+                return; // A peer may yet give it a sound one.
             }
-            var offer = new Peers.SnapshotOffer(engine.replica().group(), followerId, host.node(), snapshot);
+            var offer = new Peers.SnapshotOffer(engine.replica().group(), followerId, host.node(), snapshot, damaged);
             host.peers().call(followerId.node(), Peers.OFFER_SNAPSHOT, Peers.PROMPT, Json.encode(offer));
         } else if (next != first) {
             triggerHeartbeat();

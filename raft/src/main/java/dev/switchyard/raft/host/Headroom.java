@@ -31,6 +31,12 @@ final class Headroom {
         return free < reserve;
     }
 
+    /** Whether it takes no entry at all. */
+    synchronized boolean isFull() {
+        look();
+        return free < floorBytes(false, true);
+    }
+
     /** @param needed whether the group cannot commit without a follower whose disk is low */
     synchronized boolean admits(GroupId group, List<LogEntryProto> entries, boolean needed) {
         long bytes = 0;

@@ -96,7 +96,9 @@ record PeerService(HostContext context, RatisHost host) {
         CompletableFuture<Void> noted = replica == null
                 ? CompletableFuture.completedFuture(null)
                 : replica.fence().hear(question);
-        return noted.thenApply(done -> Json.encode(new Peers.Reports(host.reports(question.group(), replica))));
+        return noted.thenApply(done -> Json.encode(new Peers.Reports(
+                host.reports(question.group(), replica),
+                replica == null ? null : replica.rollCall().withdrawal())));
     }
 
     private CompletableFuture<Bytes> term(Fence.Call call) {

@@ -53,10 +53,10 @@ final class RatisReplica {
     private final Restorer restorer;
     private final SnapshotScrub scrub;
     private final Salvage salvage;
-    private final SnapshotFetcher fetcher = new SnapshotFetcher(this);
     private final SnapshotKeeper keeper = new SnapshotKeeper(this);
     private final Replica handle = new ReplicaHandle(this);
     private final MachineDriver driver = new MachineDriver(this);
+    private final SnapshotFetcher fetcher = new SnapshotFetcher(this, driver);
 
     private volatile Gate gate;
     private volatile @Nullable Engine engine;
@@ -65,6 +65,7 @@ final class RatisReplica {
 
     private final Set<String> hints = ConcurrentHashMap.newKeySet();
     private volatile long gateClosedNs = System.nanoTime();
+    private volatile boolean waitsForRoom;
     private boolean closed;
 
     RatisReplica(
@@ -127,6 +128,7 @@ final class RatisReplica {
                 gate = new Gate(id(), started.members());
             }
             promises.keepTerm(gate);
+            waitsForRoom = false;
             engine = started;
             snapshots.deleteOlder();
             ticker = new ReplicaTicker(started);
@@ -135,6 +137,7 @@ final class RatisReplica {
         } catch (IOException | RuntimeException | Error e) {
             if (DiskRoom.ranOut(e)) {
                 troubles.begin(Troubles.Task.OPEN, "its disk is full. It opens by itself once there is room");
+                waitsForRoom = true;
                 host.retrySoon(this::openIfThereIsRoom);
             } else {
                 host.fail("Cannot open " + folder.path(), e);
@@ -272,6 +275,17 @@ final class RatisReplica {
             throw new IOException(group() + " has closed");
         }
         step.run();
+    }
+
+    /** Runs a step during which no run begins or ends. */
+    synchronized void unlessClosed(Step step) throws IOException {
+        if (!closed) {
+            step.run();
+        }
+    }
+
+    boolean waitsForRoom() {
+        return waitsForRoom;
     }
 
     /** Null unless it follows a leader. */

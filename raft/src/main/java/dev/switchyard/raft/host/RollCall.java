@@ -4,6 +4,7 @@ import dev.switchyard.raft.gate.VoteOut;
 import dev.switchyard.raft.message.Exclusion;
 import dev.switchyard.raft.message.Peers;
 import dev.switchyard.raft.message.ReplicaId;
+import dev.switchyard.raft.message.Report;
 import dev.switchyard.raft.store.ExclusionFile;
 import java.io.IOException;
 import java.util.List;
@@ -38,7 +39,8 @@ final class RollCall {
     private final AtomicBoolean storing = new AtomicBoolean();
     private final AtomicInteger ticksLeftToJoinIn = new AtomicInteger();
     private volatile boolean calling;
-    private boolean loaded;
+    private volatile boolean storeFails;
+    private volatile boolean loaded;
     private long ticks;
 
     RollCall(RatisReplica replica, VoteOut voteOut) {
@@ -60,7 +62,8 @@ final class RollCall {
         calling = exclusion.binds() || lacksAMember(engine);
         boolean joinsIn = ticksLeftToJoinIn.updateAndGet(left -> Math.max(0, left - 1)) > 0;
         boolean asking = replica.gate().isOpen() && (calling || joinsIn);
-        voteOut.attendance().tick(asking);
+        // Its partner would pledge, and could not take that back until this disk had room for the answer.
+        voteOut.attendance().tick(asking && !replica.host().headroom().isFull());
         boolean underWay = exclusion.binds()
                 ? exclusion.stage() != Exclusion.Stage.AGREED
                 : asking && engine.report().missed().size() == 1;
@@ -87,6 +90,16 @@ final class RollCall {
         if (question.callsTheRoll()) {
             ticksLeftToJoinIn.set(TICKS_TO_JOIN_IN);
         }
+        boolean lacksRoom = storeFails || replica.waitsForRoom();
+        if (lacksRoom && voteOut.shuns(question.asker()) && voteOut.exclusion().stands()) {
+            storeAfter(voteOut::withdraw);
+        }
+    }
+
+    /** Null unless its log is closed for lack of room. */
+    @Nullable
+    Report withdrawal() {
+        return loaded && replica.waitsForRoom() ? replica.promises().withdrawal() : null;
     }
 
     /** The node that is out, once a reboot of either other one can do without it. */
@@ -115,7 +128,10 @@ final class RollCall {
             if (!peer.equals(replica.id()) && asked.add(peer)) {
                 replica.host()
                         .peers()
-                        .reports(replica.fence().question(), List.of(peer.node()))
+                        .ask(replica.fence().question(), peer.node())
+                        .thenApply(
+                                answer -> answer.withdrawal() == null ? answer.reports() : List.of(answer.withdrawal()))
+                        .exceptionally(silent -> List.of())
                         .thenAccept(reports -> {
                             if (replica.runs(engine)) {
                                 replica.promises().weighExclusion(reports, engine.report(), replica.gate());
@@ -128,9 +144,18 @@ final class RollCall {
     }
 
     private void storeWhatIsDue() {
-        if (voteOut.due() != null && storing.compareAndSet(false, true)) {
+        if (voteOut.due() != null) {
+            storeAfter(() -> {});
+        }
+    }
+
+    private void storeAfter(Runnable decision) {
+        if (storing.compareAndSet(false, true)) {
             replica.host()
-                    .runInBackground(() -> replica.whileRunning(replica.running(), this::store))
+                    .runInBackground(() -> replica.unlessClosed(() -> {
+                        decision.run();
+                        store();
+                    }))
                     .whenComplete((done, failure) -> storing.set(false));
         }
     }
@@ -143,8 +168,10 @@ final class RollCall {
         }
         try {
             file.write(due);
+            storeFails = false;
             replica.troubles().end(Troubles.Task.VOTE_OUT);
         } catch (IOException e) {
+            storeFails = true;
             replica.troubles().begin(Troubles.Task.VOTE_OUT, e);
             return;
         }

@@ -1,6 +1,7 @@
 package dev.switchyard.raft.host;
 
 import dev.switchyard.raft.Disk;
+import dev.switchyard.raft.Salvageable;
 import dev.switchyard.raft.message.Manifest;
 import dev.switchyard.raft.message.Peers;
 import dev.switchyard.raft.store.SnapshotCopy;
@@ -18,6 +19,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Takes a peer's snapshot, one at a time: the leader's when this replica's log is too short, and any sound one when its
  * own is damaged. Nothing of its own goes before the copy has passed its checks, unless two other copies are sound.
+ * A leader that makes do with a damaged one passes that on, since its group could otherwise commit nothing.
  */
 final class SnapshotFetcher {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotFetcher.class);
@@ -26,20 +28,31 @@ final class SnapshotFetcher {
     private static final int TRIES_BEFORE_MAKING_DO = 4;
 
     private final RatisReplica replica;
+    private final MachineDriver driver;
     private final AtomicBoolean copying = new AtomicBoolean();
     private int ticks;
     private final AtomicInteger failedMends = new AtomicInteger();
 
-    SnapshotFetcher(RatisReplica replica) {
+    SnapshotFetcher(RatisReplica replica, MachineDriver driver) {
         this.replica = replica;
+        this.driver = driver;
     }
 
     /** The leader repeats its offer with each heartbeat, so one may be passed over. */
     void offer(Peers.SnapshotOffer offer) {
         Engine engine = replica.serving();
-        if (lacks(engine, offer.manifest()) && replica.gate().isOpen()) {
+        if (lacks(engine, offer.manifest())
+                && replica.gate().isOpen()
+                && !(offer.damaged() && mayMendIt(engine, offer.manifest()))) {
             inTurn(engine, () -> install(engine, offer));
         }
+    }
+
+    /** Whether the leader may still {@link Salvage} its snapshot from this replica's. */
+    private boolean mayMendIt(Engine engine, Manifest damaged) {
+        return driver.created() instanceof Salvageable machine
+                && machine.canSalvage(damaged.last().index())
+                && engine.snapshots().latest() != null;
     }
 
     /** Only the ticker calls it. */
@@ -95,12 +108,17 @@ final class SnapshotFetcher {
 
     private void install(Engine engine, Peers.SnapshotOffer offer) throws IOException {
         Manifest manifest = offer.manifest();
-        Path draft = new SnapshotCopy(replica.host().peers(), offer, engine.snapshots()).run();
+        Path draft = new SnapshotCopy(replica.host().peers(), offer, engine.snapshots())
+                .run(name -> offer.damaged() && driver.created().bearsDamage(name));
         if (lacks(engine, manifest) || engine.snapshots().damagedFile() != null) {
             // A log that holds the snapshot's last entry may go on to later ones that this replica has acknowledged.
             replica.restartIfRunning(engine, () -> {
                 boolean replacesLog = !engine.holds(manifest.last());
                 engine.snapshots().publish(draft, manifest, replacesLog);
+                if (offer.damaged()) {
+                    // This finds the damage, so the older snapshot stays.
+                    engine.snapshots().load();
+                }
                 if (replacesLog) {
                     // What it held past that entry was never committed, so the gate must not take it for lost.
                     replica.promises().noteLog(manifest.last());

@@ -55,12 +55,18 @@ public record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
         }
     }
 
-    public record Reports(List<Report> reports) {}
+    /** @param withdrawal in place of the report of a replica whose log is closed; see {@code Promises.withdrawal} */
+    public record Reports(List<Report> reports, @Nullable Report withdrawal) {}
 
     /** @param inviter the leader's report, which also ends any earlier replica of the group on that node */
     public record Invite(GroupId group, ReplicaId id, Report inviter) {}
 
-    public record SnapshotOffer(GroupId group, ReplicaId to, String from, Manifest manifest) {}
+    /** @param damaged whether its sender makes do with it, having found no sound one */
+    public record SnapshotOffer(GroupId group, ReplicaId to, String from, Manifest manifest, boolean damaged) {
+        public SnapshotOffer(GroupId group, ReplicaId to, String from, Manifest manifest) {
+            this(group, to, from, manifest, false);
+        }
+    }
 
     /** @param manifest null if the log needs no snapshot */
     public record SoundSnapshot(@Nullable Manifest manifest) {}
@@ -95,6 +101,10 @@ public record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
                 .thenApply(reply -> Json.decode(reply, SoundSnapshot.class));
     }
 
+    public CompletableFuture<Reports> ask(Question question, String node) {
+        return call(node, REPORT, PROMPT, Json.encode(question)).thenApply(reply -> Json.decode(reply, Reports.class));
+    }
+
     /** What these nodes hold of a group. Those that do not answer add nothing. */
     public CompletableFuture<List<Report>> reports(GroupId group, Collection<String> nodes) {
         return reports(new Question(group), nodes);
@@ -103,9 +113,8 @@ public record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
     public CompletableFuture<List<Report>> reports(Question question, Collection<String> nodes) {
         CompletableFuture<List<Report>> all = CompletableFuture.completedFuture(List.of());
         for (String node : nodes) {
-            CompletableFuture<List<Report>> one = call(node, REPORT, PROMPT, Json.encode(question))
-                    .thenApply(reply -> Json.decode(reply, Reports.class).reports())
-                    .exceptionally(silent -> List.of());
+            CompletableFuture<List<Report>> one =
+                    ask(question, node).thenApply(Reports::reports).exceptionally(silent -> List.of());
             all = all.thenCombine(
                     one,
                     (some, more) -> Stream.concat(some.stream(), more.stream()).toList());

@@ -47,6 +47,26 @@ public record Report(
         this(replica, term, last, members, settledIndex, 0, false, false, false, null, Map.of(), null, false, null);
     }
 
+    public static Report withoutLog(
+            ReplicaId replica, @Nullable Long incarnation, Map<String, Long> incarnations, Exclusion exclusion) {
+        Stance stance = new Stance(exclusion, false, List.of());
+        return new Report(
+                replica,
+                0,
+                Position.START,
+                List.of(),
+                -1,
+                0,
+                true,
+                false,
+                false,
+                incarnation,
+                incarnations,
+                null,
+                false,
+                stance);
+    }
+
     public Exclusion exclusion() {
         return stance == null ? Exclusion.NONE : stance.exclusion;
     }

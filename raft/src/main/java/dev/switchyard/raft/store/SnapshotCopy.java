@@ -77,6 +77,7 @@ public record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots sna
                 size += chunk.length();
             }
         }
+        Disk.sync(file);
         if (!checked) {
             return;
         }
@@ -86,7 +87,6 @@ public record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots sna
                     size < part.size() ? " ends early; a newer snapshot may have replaced it" : " fails its checksum";
             throw new IOException(part.name() + " from " + offer.from() + fault);
         }
-        Disk.sync(file);
         try {
             snapshots.check(file);
         } catch (IOException e) {

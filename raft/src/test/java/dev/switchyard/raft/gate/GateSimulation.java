@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -73,6 +74,7 @@ final class GateSimulation {
     private final boolean votesOut;
     private final int storeEvery;
     private boolean missesTheSilent;
+    private boolean disksFill;
     private long now;
     private long sent;
     private boolean stormy;
@@ -96,6 +98,12 @@ final class GateSimulation {
         ghosts = seed < 0;
         ticksToBeMissed = votesOut ? 6 << random.nextInt(3) : 12;
         storeEvery = votesOut ? 1 << random.nextInt(3) : 1;
+    }
+
+    /** For {@link #movingCuts}. */
+    GateSimulation withDisksThatFill() {
+        disksFill = true;
+        return this;
     }
 
     boolean missesTheSilent() {
@@ -149,6 +157,9 @@ final class GateSimulation {
                 strike(pick(seats));
             }
             seats.forEach(this::start);
+            if (disksFill) {
+                seats.forEach(seat -> seat.process.waitsForRoom = random.nextInt(5) == 0);
+            }
             int changesLeft = random.nextBoolean() ? 1 + random.nextInt(6) : Integer.MAX_VALUE;
             for (int steps = 10 << random.nextInt(6); steps > 0 && changesLeft > 0; steps--) {
                 List<Exclusion> before = exclusions();
@@ -220,9 +231,7 @@ final class GateSimulation {
         for (int faults = 1 + random.nextInt(3); faults > 0; faults--) {
             require(
                     Name.A_DEAD_MEMBER_IS_VOTED_OUT,
-                    runUntil(() -> pair.stream()
-                            .allMatch(seat -> seat.machine.disk.exclusion.stage() == Exclusion.Stage.AGREED
-                                    && seat.process.gate.isCaughtUp())));
+                    runUntil(() -> pair.stream().allMatch(GateSimulation::hasAgreed)));
             Seat second = pick(pair);
             second.backups.add(second.machine.disk.copy());
             kill(second);
@@ -238,6 +247,25 @@ final class GateSimulation {
         }
         missesTheSilent = false;
         recover();
+    }
+
+    /** One machine is dead until it is voted out, and returns once the disk of a second is full. */
+    void fullDiskBesideAMachineThatIsOut() {
+        Seat dead = pick(seats);
+        List<Seat> pair = seats.stream().filter(seat -> seat != dead).toList();
+        kill(dead);
+        missesTheSilent = true;
+        require(Name.A_DEAD_MEMBER_IS_VOTED_OUT, runUntil(() -> pair.stream().allMatch(GateSimulation::hasAgreed)));
+        missesTheSilent = false;
+        pick(pair).process.waitsForRoom = true;
+        start(dead);
+        // With a wrong clock, a late question can make a restart wait for both peers.
+        require(Name.A_MEMBER_THAT_RETURNS_STANDS_IN_FOR_A_FULL_DISK, clocksJump || commitsMore());
+        recover();
+    }
+
+    private static boolean hasAgreed(Seat seat) {
+        return seat.machine.disk.exclusion.stage() == Exclusion.Stage.AGREED && seat.process.gate.isCaughtUp();
     }
 
     private void makeSuspect(Seat seat, Voter.Disk old) {
@@ -256,6 +284,7 @@ final class GateSimulation {
 
     private void recover() {
         seats.forEach(this::start);
+        seats.forEach(seat -> seat.process.waitsForRoom = false);
         require(Name.THREE_LIVE_REPLICAS_RECOVER, commitsMore());
         require(
                 Name.THREE_LIVE_REPLICAS_RECOVER,
@@ -299,6 +328,9 @@ final class GateSimulation {
     }
 
     private void run(Voter voter) {
+        if (voter.waitsForRoom) {
+            return;
+        }
         voter.tick();
         if (votesOut) {
             runBriskly(voter);
@@ -470,7 +502,7 @@ final class GateSimulation {
         Runnable end = () -> {
             if (!over[0] && runs(from)) {
                 over[0] = true;
-                onRound.accept(List.copyOf(answers));
+                onRound.accept(answers.stream().filter(Objects::nonNull).toList());
             }
         };
         for (ReplicaId to : peers) {

@@ -15,8 +15,19 @@ class VoteOutSimulationTest {
     private static final int MOST_SEEDS_FOR_A_FLAW = 10_000;
 
     static Optional<Name> brokenBy(long seed, Flaw flaw) {
+        return brokenBy(() -> new GateSimulation(seed, flaw, true).movingCuts().faultsBesideAMachineThatIsOut());
+    }
+
+    private static Optional<Name> brokenWithFullDisks(long seed, Flaw flaw) {
+        return brokenBy(() -> new GateSimulation(seed, flaw, true)
+                .withDisksThatFill()
+                .movingCuts()
+                .fullDiskBesideAMachineThatIsOut());
+    }
+
+    private static Optional<Name> brokenBy(Runnable simulation) {
         try {
-            new GateSimulation(seed, flaw, true).movingCuts().faultsBesideAMachineThatIsOut();
+            simulation.run();
             return Optional.empty();
         } catch (Invariants.Broken broken) {
             return Optional.of(broken.name);
@@ -29,6 +40,23 @@ class VoteOutSimulationTest {
                 .parallel()
                 .forEach(seed ->
                         assertThat(brokenBy(seed, Flaw.NONE)).as("seed " + seed).isEmpty());
+    }
+
+    @Test
+    void aFullDiskLosesNothingAndKeepsNobodyOut() {
+        LongStream.range(-SEEDS, SEEDS)
+                .parallel()
+                .forEach(seed -> assertThat(brokenWithFullDisks(seed, Flaw.NONE))
+                        .as("seed " + seed)
+                        .isEmpty());
+    }
+
+    @Test
+    void aWithdrawalThatIsNotStoredIsCaught() {
+        assertThat(LongStream.range(0, MOST_SEEDS_FOR_A_FLAW)
+                        .anyMatch(seed -> brokenWithFullDisks(seed, Flaw.WITHDRAWS_ONLY_IN_MEMORY)
+                                .equals(Optional.of(Name.NOBODY_VOUCHES_FOR_A_BROKEN_PLEDGE))))
+                .isTrue();
     }
 
     @Test

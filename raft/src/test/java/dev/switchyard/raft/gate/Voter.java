@@ -51,6 +51,9 @@ final class Voter {
 
     int ticksUnled;
 
+    /** Its log is then closed. */
+    boolean waitsForRoom;
+
     private final GateSimulation world;
     private final Disk disk;
     private final Promises promises;
@@ -118,7 +121,9 @@ final class Voter {
         Map<String, Long> known = promises.peers().all();
         world.ask(this, others(), peer -> peer.answer(this, incarnation, known), reports -> {
             asking = false;
-            promises.weigh(reports, report(), gate);
+            // As in Peers.reports, a gate gets no withdrawal.
+            promises.weigh(
+                    reports.stream().filter(peer -> !peer.members().isEmpty()).toList(), report(), gate);
         });
     }
 
@@ -162,7 +167,15 @@ final class Voter {
             promises.notePeer(asker.id, incarnation);
             storeIncarnations();
         }
-        return report();
+        if (waitsForRoom && promises.voteOut().shuns(asker.id) && disk.exclusion.stands()) {
+            promises.voteOut().withdraw();
+            if (has(Flaw.WITHDRAWS_ONLY_IN_MEMORY)) {
+                promises.noteExclusion(disk.exclusion.at(Exclusion.Stage.WITHDRAWN));
+            } else {
+                storeExclusion();
+            }
+        }
+        return waitsForRoom ? promises.withdrawal() : report();
     }
 
     private void storeIncarnations() {
@@ -187,7 +200,7 @@ final class Voter {
                 to,
                 (peer, reply) -> {
                     long its = peer.promises.actingAs();
-                    if (!peer.isOutdatedBy(known) && peer.admits(id, own)) {
+                    if (!peer.waitsForRoom && !peer.isOutdatedBy(known) && peer.admits(id, own)) {
                         request.accept(peer, answer -> {
                             if (peer.admits(id, own)) {
                                 reply.accept(Map.entry(its, answer));

@@ -29,7 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A replica never destroys what may be the last good copy, and never passes damage on. */
+/** A replica never destroys what may be the last good copy, and passes damage on only if no copy is sound. */
 class LastCopyTest {
     private Hosts hosts;
     private String leader;
@@ -128,6 +128,29 @@ class LastCopyTest {
         startAll();
         hosts.append(1, 100);
         hosts.assertAllHeldBy(ABC);
+    }
+
+    @Test
+    void theOnlyCurrentSnapshotIsCopiedWithItsDamageIfMachinesCanBearThat() throws IOException {
+        ABC.forEach(name -> hosts.hindrances(name).bearsDamage = true);
+        hosts.machine(third).trimKeeping(1).join();
+        hosts.stop(third);
+        Path olderButSound = bulkOf(third);
+        hosts.append(20, 200_000);
+        hosts.assertAllHeldBy(List.of(leader, second));
+        hosts.machine(leader).trimKeeping(1).join();
+        DamageTest.flip(bulkOf(leader));
+        hosts.stop(second);
+        hosts.wipe(second);
+
+        hosts.start(second);
+        hosts.start(third);
+        hosts.append(3, 100);
+        for (String name : ABC) {
+            await(name + " has applied all", () -> hosts.machine(name).texts().containsAll(hosts.acknowledged()));
+        }
+        assertThat(ABC).noneMatch(name -> hosts.status(name).current());
+        assertThat(olderButSound).exists();
     }
 
     @Test

@@ -5,6 +5,7 @@ import static dev.switchyard.raft.host.Hosts.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.raft.store.ReplicaFolder;
+import dev.switchyard.testing.disk.Fault;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,6 +13,8 @@ import java.util.Objects;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("long")
 class VoteOutTest {
@@ -70,6 +73,31 @@ class VoteOutTest {
             hosts.machine("c").replica.declareCurrent();
             hosts.append(1, 100);
             hosts.start("b");
+            hosts.assertAllHeldBy(ABC);
+            awaitOut(hosts, null);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aMemberThatReturnsStandsInForOneWhoseDiskIsFull(boolean reboots) throws IOException {
+        try (Hosts hosts = new Hosts(root).withFaultyDisks().found()) {
+            cutOffUntilOut(hosts);
+            hosts.disk("b").plan(Fault.FULL, 0);
+            await("b has closed", () -> {
+                hosts.tryToAppend(10_000);
+                return hosts.status("b").troubles().toString().contains("its disk is full");
+            });
+            if (reboots) {
+                hosts.stop("b");
+                hosts.start("b");
+            }
+
+            hosts.heal();
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(List.of("a", "c"));
+
+            hosts.disk("b").mend();
             hosts.assertAllHeldBy(ABC);
             awaitOut(hosts, null);
         }
