@@ -26,6 +26,8 @@ class RefusedListsTest {
             Settings.of(List.of(2L), 4, 1, 1, 2).withSpread(2);
 
     /** More than fills one file of each log's list. */
+    private static final int FILLING = 1_100;
+
     private static final int EVENTS = 1_200;
 
     @RegisterExtension
@@ -76,8 +78,12 @@ class RefusedListsTest {
         }
         events.add(HttpUser.event(name + "-early", "calls", now.plusSeconds(3600), data));
         Path file = folder.resolve(name);
-        Json.MAPPER.writeValue(file.toFile(), events);
-        CLUSTER.run("send", file).exits(1);
+        // A list begins its next file only with the entry after the one that filled the last, so one sending is not
+        // enough.
+        for (var part : List.of(events.subList(0, FILLING), events.subList(FILLING, events.size()))) {
+            Json.MAPPER.writeValue(file.toFile(), part);
+            CLUSTER.run("send", file).exits(1);
+        }
     }
 
     private static List<String> tenantsIn(String list) {

@@ -214,6 +214,7 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, T
     @Override
     public void testFailed(ExtensionContext context, Throwable cause) {
         printLogs();
+        System.err.println(run("trail").stdout() + run("status").stdout());
     }
 
     @Override
