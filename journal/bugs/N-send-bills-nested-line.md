@@ -17,6 +17,7 @@ A first line such as `[null,` now begins a document, since Jackson finds nothing
 **A pipe's first line** was at first still sent at once, since it may be the last for long, so `tail -n +2 events.json | switchyard send -` billed a nested event. It is now doubted like a file's,
 unless the pipe holds nothing more and the line has no indent. That needs no timer. Always waiting for a second line would keep a quiet source's only event until it is too late.
 
-**Left.** If a writer gives just that nested line, with no indent, and then pauses, the line counts, and `send` exits 1. Up to the pause, the bytes are those of one sound event.
+**What no reader can tell.** If a writer gives just that nested line, with no indent, and then pauses, the line counts. Up to the pause its bytes are those of one sound event, which HTTP would accept too.
+A timer would only move the edge. So it is a rule in the manual. Once the next line shows what it was, `send` names the line, says that it was sent, and exits 1.
 
 **Tests.** `EventFileTest.anEventInsideAnotherIsNotGivenOutWhereverTheFilesStartIsCut` and the tests after it.

@@ -15,6 +15,7 @@ final class NestedLines {
 
     private @Nullable Line doubted;
     private boolean doubtedAtStart;
+    private boolean wasSent;
     private List<Piece> held = List.of();
 
     /** The problem of the line after the doubted one, if that did not decide. */
@@ -53,7 +54,9 @@ final class NestedLines {
     /** A live pipe's first line may be its last for a long time. Only an indent then speaks against it. */
     void pause(List<Piece> pieces) {
         if (doubted != null && doubtedAtStart && !doubted.isIndented()) {
-            giveOut(true, pieces);
+            pieces.addAll(held);
+            held = List.of();
+            wasSent = true;
         }
     }
 
@@ -63,11 +66,15 @@ final class NestedLines {
 
     private void giveOut(boolean standsAlone, List<Piece> pieces) {
         if (doubted != null) {
-            String problem = "the line seems to be inside an event of many lines, which is damaged";
+            String problem = "the line seems to be inside an event of many lines, which is damaged"
+                    + (wasSent
+                            ? ". The pipe paused after it, so it was sent as an event: check its tenant's usage"
+                            : "");
             pieces.addAll(standsAlone ? held : List.of(new Piece(doubted.number(), doubted.text(), problem)));
             pieces.addAll(following);
             following.clear();
             doubted = null;
+            wasSent = false;
         }
     }
 }

@@ -150,6 +150,14 @@ class EventFileTest {
     }
 
     @Test
+    void aFirstLineThatWasSentInAPauseIsNamedOnceTheNextShowsThatItWasNested() throws IOException {
+        List<String> pieces = read(new CountingStream(trickle((EVENT + "\n}\n").getBytes(UTF_8))));
+
+        assertThat(pieces.get(0)).isEqualTo("1 " + EVENT);
+        assertThat(pieces.get(1)).startsWith("1 the line seems to be inside").contains("it was sent");
+    }
+
+    @Test
     void aPipeOfLinesDoesNotGiveOutWhatIsInsideAnEventOfManyLines() throws IOException {
         String text = EVENT + "\n{\"data\":\n" + EVENT + "\n}\n" + EVENT;
 
