@@ -17,9 +17,11 @@ import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +37,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("long")
 class HostileJobsTest {
+    private static final int MACHINES = 101;
+
     @RegisterExtension
     static final TestCluster CLUSTER = TestCluster.small();
 
@@ -80,6 +84,20 @@ class HostileJobsTest {
                 case "surrogate" -> meters.add("a\ud800", 1);
                 case "flood", "shadow" -> IntStream.range(0, 10_000).forEach(i -> meters.add(event.id() + i, 1));
                 case "stdout" -> new PrintStream(new FileOutputStream(FileDescriptor.out), true).println("debug");
+                default -> meters.addAsSent();
+            }
+        }
+    }
+
+    /** Bills a machine when it stops, which fails whenever its log has moved since it started. */
+    public static final class RemembersMachines implements Job {
+        private static final Map<Object, BigDecimal> RUNNING = new ConcurrentHashMap<>();
+
+        @Override
+        public void process(Event event, Meters meters) {
+            switch (event.meter()) {
+                case "started" -> RUNNING.put(event.data().get("vm"), event.value());
+                case "stopped" -> meters.add("vcpus", RUNNING.get(event.data().get("vm")));
                 default -> meters.addAsSent();
             }
         }
@@ -158,7 +176,11 @@ class HostileJobsTest {
         await("nothing is stuck", () -> !CLUSTER.run("status").stdout().contains("STUCK"));
         Window large = Window.containing(TestCluster.SMALL.largestS(), start.getEpochSecond());
         HttpUser user = new HttpUser(CLUSTER.api());
-        user.awaitSealed(large);
+        // If the event was in its last seconds, the faulty build has sealed it, and it is incomplete.
+        await("the large window cannot change", () -> {
+            JsonNode window = user.get(large, "");
+            return window.path("sealed").asBoolean() || window.path("settled").asBoolean();
+        });
         Object[] export = {"export", "--from", start, "--to", start.plusSeconds(TestCluster.SMALL.smallestS())};
         assertThat(CLUSTER.run(export).exits(1).stderr()).contains("may lack additions");
         assertThat(user.statusOf(
@@ -169,6 +191,56 @@ class HostileJobsTest {
         assertThat(CLUSTER.run(export).exits(0).stdout()).contains("kept");
         assertThat(usage("kept", start).adjustedTotals())
                 .containsExactly(new Usage.MeterTotal("calls", 1, BigDecimal.valueOf(7)));
+    }
+
+    @Test
+    void aJobThatKeepsStateIsStuckOnAnEventAndAPatchComputesItsWindowsAgain() {
+        CLUSTER.done("patch", "v1", "--jar", CLUSTER.jar(RemembersMachines.class));
+        Instant start = runMachines();
+        await(
+                "status names the event",
+                () -> CLUSTER.run("status")
+                        .stdout()
+                        .matches("(?s).*v1 is STUCK.*keeps state.* for event \\S+ of tenant machines.*"));
+        new HttpUser(CLUSTER.api()).awaitLogTime(start.plusSeconds(2 + TestCluster.SMALL.latenessS() + 3));
+        assertThat(CLUSTER.run("export", "--from", start, "--to", start.plusSeconds(2))
+                        .exitCode())
+                .isNotZero();
+
+        CLUSTER.done("patch", "v1", "--like", "stock");
+
+        await("the window seals", () -> usage("machines", start).sealed());
+        assertThat(finalTotals("machines", start))
+                .containsExactly(
+                        new Usage.MeterTotal("started", MACHINES, BigDecimal.valueOf(4 * MACHINES)),
+                        new Usage.MeterTotal("stopped", MACHINES, BigDecimal.valueOf(4 * MACHINES)));
+        await("nothing is stuck", () -> !CLUSTER.run("status").stdout().contains("STUCK"));
+    }
+
+    /** Returns the start of their window. */
+    private static Instant runMachines() {
+        Instant start = Instant.ofEpochSecond(Instant.now().getEpochSecond() / 2 * 2 + 2);
+        List<Map<String, Object>> events = new ArrayList<>();
+        for (int vm = 0; vm < MACHINES; vm++) {
+            for (String type : List.of("started", "stopped")) {
+                events.add(HttpUser.event("machines", type, start, Map.of("vm", vm, "value", 4)));
+            }
+        }
+        new HttpUser(CLUSTER.api()).send(events);
+        return start;
+    }
+
+    @Test
+    void theGuardStopsAShadowThatKeepsState() {
+        CLUSTER.done("deploy", "v3", "--jar", CLUSTER.jar(RemembersMachines.class));
+        CLUSTER.done("ramp", "start", "v3", "--allow-diff", "--over", "10m");
+        CLUSTER.done("ramp", "pause");
+        await("the guard gives the cause", () -> {
+            runMachines();
+            return CLUSTER.done("status").path("ramp").path("reason").asText().contains("keeps state");
+        });
+        CLUSTER.done("patch", "v3", "--like", "stock");
+        await("nothing is stuck", () -> !CLUSTER.run("status").stdout().contains("STUCK"));
     }
 
     @Test

@@ -8,7 +8,9 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,22 +20,70 @@ final class JobLoader {
     /** Of the jar's class loader, which stack traces show. */
     static final String NAME = "job";
 
+    /** A job that takes longer to configure is not loaded twice, since its node waits only so long. */
+    private static final long QUICK_START_NANOS = 10_000_000_000L;
+
     private final Supplier<Job> instances;
     private final Map<String, String> settings;
-    private final Consumer<IllegalStateException> onLateUse;
+    private final Consumer<IllegalStateException> onSpoiled;
+    /** Null for the stock job, which keeps no state. */
+    private final @Nullable Witness witness;
 
-    JobLoader(@Nullable String jar, Map<String, String> settings, Consumer<IllegalStateException> onLateUse)
+    /**
+     * Throws what the job does, if it cannot be made or configured.
+     *
+     * @param onSpoiled hears of a fault that puts the job's earlier additions in doubt too
+     */
+    JobLoader(@Nullable String jar, Map<String, String> settings, Consumer<IllegalStateException> onSpoiled)
             throws MalformedURLException {
-        this.onLateUse = onLateUse;
+        this.onSpoiled = onSpoiled;
         this.settings = Map.copyOf(settings);
         instances = jar == null ? StockJob::new : provider(Path.of(jar));
+        long beganAtNanos = System.nanoTime();
+        Job first = configured(instances);
+        if (jar == null) {
+            witness = null;
+            return;
+        }
+        Job own = System.nanoTime() - beganAtNanos < QUICK_START_NANOS ? withOwnStatics(Path.of(jar), first) : first;
+        witness = new Witness(inContextOf(own), onSpoiled, new SplittableRandom(), System::nanoTime);
     }
 
     Job create() {
-        Job job = instances.get();
+        Job job = configured(instances);
+        return witness == null ? job : witness.watching(new UserJob(job, onSpoiled));
+    }
+
+    private Job configured(Supplier<Job> from) {
+        Job job = from.get();
         Thread.currentThread().setContextClassLoader(job.getClass().getClassLoader());
         job.configure(settings);
-        return job instanceof StockJob ? job : new UserJob(job, onLateUse);
+        return job;
+    }
+
+    /** Some jobs cannot be loaded twice, such as those with a native library, or a table that fills half of the heap. */
+    private Job withOwnStatics(Path jar, Job otherwise) throws MalformedURLException {
+        try {
+            return configured(provider(jar));
+        } catch (RuntimeException | LinkageError | ServiceConfigurationError | OutOfMemoryError e) {
+            System.err.println("The job cannot be loaded twice, so its check for state shares its static fields: " + e);
+            return otherwise;
+        }
+    }
+
+    /** It runs on the threads of other instances, whose classes its libraries must not find. */
+    private Job inContextOf(Job job) {
+        Job guarded = new UserJob(job, onSpoiled);
+        return (event, meters) -> {
+            Thread thread = Thread.currentThread();
+            ClassLoader before = thread.getContextClassLoader();
+            thread.setContextClassLoader(job.getClass().getClassLoader());
+            try {
+                guarded.process(event, meters);
+            } finally {
+                thread.setContextClassLoader(before);
+            }
+        };
     }
 
     private static Supplier<Job> provider(Path jar) throws MalformedURLException {

@@ -94,8 +94,7 @@ public final class WorkerMain {
         JobLoader jobs;
         try {
             setup = WorkerMessages.Setup.decode(body);
-            jobs = new JobLoader(setup.jar(), setup.build().settings(), this::usedLate);
-            jobs.create();
+            jobs = new JobLoader(setup.jar(), setup.build().settings(), this::spoiled);
         } catch (Throwable e) {
             String why = e instanceof IllegalArgumentException ? String.valueOf(e.getMessage()) : Runner.describe(e);
             send(new Message(Kind.LOAD_ERROR, 0, 0, Bytes.of(why.getBytes(UTF_8))));
@@ -135,8 +134,8 @@ public final class WorkerMain {
     }
 
     /** On the job's own thread, before it is thrown at, so the node hears of it before any later commit. */
-    private void usedLate(IllegalStateException late) {
-        send(new Message(Kind.LATE_USE, 0, 0, Bytes.utf8(Runner.describe(late))));
+    private void spoiled(IllegalStateException why) {
+        send(new Message(Kind.LATE_USE, 0, 0, Bytes.utf8(Runner.describe(why))));
     }
 
     private void beat(long busyThousandths) {

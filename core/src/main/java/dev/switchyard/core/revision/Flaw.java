@@ -20,7 +20,7 @@ public record Flaw(
         RESTATEMENT("%s is restated only in part, since `restate` was abandoned"),
         RECOMPUTE("the backfills of %s are as a replaced build made them, since restating them was abandoned"),
         BACKFILLS("%s may lack accepted backfills, which were not adjustments yet when the backup was taken"),
-        LATE_ADDITION("%s may lack additions, since a job made some after `process` had returned");
+        LATE_ADDITION("%s may lack additions, since a job kept state, or made some after `process` had returned");
 
         private final String words;
 
