@@ -6,7 +6,7 @@
 
 **Cause.** [The view refuses](N-view-invoices-missed-windows.md) through a row for each missed window, and it made only 1,000 for a span. A query could fall between two.
 
-**Fix.** It also makes one for every window of the span's last 1,000 days, up to a million: 694 days of minutes.
+**First fix.** It also made one for every window of the span's last 1,000 days, up to a million. Further back, a query could still fall between two.
 
 **Cost.** A view cannot see a query's bounds, so every query of that size makes all those rows. On PostgreSQL 15, with empty tables, on a busy machine, three runs each:
 
@@ -21,6 +21,7 @@
 
 Queries of other sizes pay nothing. An indexed table of missed windows would spare the rest, but the sink would have to keep up to a million rows for each span; it was not built.
 
-**Left.** Further back in a span, 1,000 windows still stand for all, since there are 30 million minutes since 1970.
+**Second fix.** It makes one for every window since 1970. A span of over 50 million, which only windows under a minute can have, fails every query of its size, and the hint names `--window`, which shortens it.
+By the figures above, minutes since 1970 then cost about 3 s a query; that was not timed. Only a restore from a file of 0.3, or from `backup --allow-incomplete`, makes such a span.
 
-**Test.** `PostgresExpiryTest`.
+**Test.** `PostgresExpiryTest`, which failed before each fix.

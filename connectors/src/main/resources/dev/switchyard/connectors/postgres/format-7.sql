@@ -41,6 +41,14 @@ BEGIN
     USING HINT = 'Limit window_s and window_start in WHERE to other windows, or read what there is from known_totals.';
 END $$;
 
+CREATE FUNCTION refuse_size(span missed) RETURNS timestamptz
+LANGUAGE plpgsql STABLE PARALLEL SAFE COST 1000 AS $$
+BEGIN
+    RAISE EXCEPTION 'the totals of % s windows cannot be trusted: the table missed lists % to % as %, which is too many windows to check',
+        span.window_s, span.since, span.until, span.reason
+    USING HINT = 'Query a larger window_s, have the sink keep less of this one (--window SIZE=90d), or read known_totals.';
+END $$;
+
 -- A sum that leaves a window out is as wrong as one with bad rows, so a query that reaches a missed window fails.
 -- The refusal stands for each column too, or a condition on a tenant would drop the row before it is raised. No two
 -- columns are the same expression, or the planner would find that conditions on both cannot hold.
@@ -55,18 +63,14 @@ CROSS JOIN LATERAL (
     SELECT extract(epoch FROM greatest(since, kept_from, 'epoch'))::bigint AS first_s,
         extract(epoch FROM least(until, '9999-01-01Z'))::bigint - missed.window_s AS last_s
 ) AS bounds
--- Every query of the size pays for each of these windows, and a span can begin in 1970. So only its last 1,000 days are
--- listed whole, up to a million windows. For the rest stand 1,000 windows, the first, and those that have rows.
+-- A view cannot see a query's bounds, so it offers every window, and each query of the size pays for that. Where they are
+-- more than there are minutes since 1970, it refuses them all.
 CROSS JOIN LATERAL (
-    SELECT to_timestamp(generate_series(
-        last_s, greatest(first_s, last_s - least(1000 * 86400, 1000000 * missed.window_s)), -missed.window_s)) AS window_start
+    SELECT refuse_size(missed) AS window_start WHERE (last_s - first_s) / missed.window_s > 50000000
     UNION ALL
-    SELECT to_timestamp(start_s)
-    FROM generate_series(last_s, first_s, -missed.window_s * (1 + abs(last_s - first_s) / missed.window_s / 1000)) AS start_s
+    SELECT to_timestamp(generate_series(last_s, first_s, -missed.window_s))
     UNION ALL
     SELECT since WHERE since >= kept_from
-    UNION ALL
-    SELECT window_start FROM windows WHERE window_s = missed.window_s AND window_start >= since AND window_start < until
     UNION ALL
     SELECT window_start FROM adjustments WHERE window_s = missed.window_s AND window_start >= since AND window_start < until
 ) AS starts

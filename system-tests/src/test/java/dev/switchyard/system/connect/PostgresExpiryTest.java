@@ -71,14 +71,18 @@ class PostgresExpiryTest {
         }
     }
 
-    /** As if the cluster had run for ten days before the sink began. */
+    /** As if the cluster had run for 60 days before the sink began. */
     private static void assertRefusesEachWindowOfALongSpan(Postgres postgres, Instant time) {
-        postgres.sql("UPDATE afresh.missed SET since = since - interval '10 days'");
+        postgres.sql("UPDATE afresh.missed SET since = since - interval '60 days'");
         for (int window = 0; window < 3; window++) {
             String one = "SELECT sum FROM afresh.adjusted_totals WHERE window_s = 2 AND window_start = '%s'"
-                    .formatted(time.minus(Duration.ofDays(5)).plusSeconds(2L * window));
+                    .formatted(time.minus(Duration.ofDays(50)).plusSeconds(2L * window));
             assertThatThrownBy(() -> postgres.sql(one)).hasMessageContainingAll("cannot be trusted", "as expired");
         }
+        postgres.sql("UPDATE afresh.missed SET since = since - interval '50 years'");
+        assertThatThrownBy(() -> postgres.sql(
+                        "SELECT sum FROM afresh.adjusted_totals WHERE window_s = 2 AND window_start = '2001-01-01Z'"))
+                .hasMessageContainingAll("too many windows", "--window");
     }
 
     private static void assertRefusesExpiredPast(Postgres postgres, Instant time) {
