@@ -62,6 +62,31 @@ class OlderHeadsTest {
     }
 
     @Test
+    void norHasAnyOtherWindowThatTheRunCanHaveCovered() {
+        apply(List.of(restated(HOUR, "v2")));
+
+        Window before = new Window(3600, HOUR.startS() - 30 * 86_400);
+        Window outOfReach = new Window(3600, HOUR.startS() - 35 * 86_400);
+        Window unsealed = new Window(60, NOW_S - 900);
+        assertThat(buildsOf(outOfReach, before, HOUR, NEXT_HOUR, unsealed))
+                .containsExactly("none", "v2+unknown", "v2+unrecorded", "v2+unknown", "none");
+    }
+
+    @Test
+    void norHasARestatedWindowThatAnotherVersionsLaterRunCanHaveCovered() {
+        apply(List.of(restated(HOUR, "v2"), restated(NEXT_HOUR, "v3")));
+
+        assertThat(buildsOf(HOUR, NEXT_HOUR)).containsExactly("v2+unknown", "v3+unrecorded");
+    }
+
+    private Stream<String> buildsOf(Window... windows) {
+        List<Head> heads = ledger.reads().backfillStanding(0).heads();
+        return Stream.of(windows)
+                .map(window ->
+                        Head.of(Target.of(window), heads).map(Head::build).orElse("none"));
+    }
+
+    @Test
     void soDoesASnapshotButNotForAMendOrALaterReleasesAbandonedRun() {
         Window recomputed = new Window(60, NOW_S - 60);
         apply(List.of());
@@ -117,6 +142,7 @@ class OlderHeadsTest {
         BackfillStanding standing = ledger.reads().backfillStanding(0);
         return Stream.of(windows)
                 .map(window -> Head.of(Target.of(window), standing.heads())
+                        .filter(head -> !head.onlyBackfills())
                         .map(Head::version)
                         .orElse("none"));
     }

@@ -18,12 +18,11 @@ public final class AdjustmentKeys {
     public static final byte[] ENDED_DRAFTS = key('J');
     public static final byte[] PUBLICATION = key('M');
 
-    // Release 0.4 wrote the first three, and the others say how far the conversion has come.
+    // Release 0.4 wrote the first three, and the last says that they are converted.
     public static final byte[] OLDER_STALE = key('D');
     public static final byte[] OLDER_RUNS = key('L');
     public static final byte[] OLDER_UNFINISHED = key('U');
     public static final byte[] CONVERTED = key('I');
-    public static final byte[] OLDER_LAST_RESTATED = key('K');
 
     private AdjustmentKeys() {}
 

@@ -21,6 +21,9 @@ public record Head(
         String build,
         @Nullable String tenant,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean onlyBackfills) {
+    /** Ends the id of a build that no node has, for cells that may or may not have been restated. */
+    static final String UNKNOWN = "+unknown";
+
     private static final String OF_EARLIER_CLUSTER = "+before-restore";
 
     public Head(long number, Target target, String version, String build) {
@@ -44,6 +47,10 @@ public record Head(
     /** A backup carries no build, and ids start again in each cluster, so this names a build that no node has. */
     public Head afterRestore() {
         return new Head(0, target(), version, build + OF_EARLIER_CLUSTER);
+    }
+
+    public boolean hasUnknownBuild() {
+        return build.endsWith(UNKNOWN);
     }
 
     public boolean cameWithBackup() {

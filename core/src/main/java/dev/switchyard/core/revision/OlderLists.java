@@ -18,15 +18,14 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes heads and orders of what the snapshots and backups of releases 0.3 and 0.4 hold. */
 record OlderLists(AdjustmentBook adjustments, Revisions revisions, Settings settings) {
-    /** Ends the id of a build that no node has. */
-    private static final String UNKNOWN = "+unknown";
-
-    private static final long MOST_BETWEEN_PIECES_S = 1200;
+    /** What one run of release 0.3 could cover, in smallest windows. */
+    private static final long LONGEST_RUN = 50_000;
 
     /** One that is restated in part, by adjustments after that position. */
     record Span(long fromS, long untilS, long afterPosition) {
@@ -49,9 +48,6 @@ record OlderLists(AdjustmentBook adjustments, Revisions revisions, Settings sett
             return epoch < 0 ? order.in(Order.State.INHERITED) : order;
         }
     }
-
-    /** The last window of a size that release 0.3 has restated. */
-    record Seen(Window window, String version, long atS) {}
 
     static List<Order> orders(List<Span> spans, List<Stale> stale) {
         return Stream.concat(spans.stream().map(Span::order), stale.stream().map(Stale::order))
@@ -114,56 +110,57 @@ record OlderLists(AdjustmentBook adjustments, Revisions revisions, Settings sett
         List<Head> found = new ArrayList<>(revisions.heads.all().stream()
                 .filter(head -> head.number() == 0)
                 .toList());
-        List<Head> gaps = new ArrayList<>();
-        StoredList<Seen> seen =
-                new StoredList<>(adjustments.view().store(), AdjustmentKeys.OLDER_LAST_RESTATED, Seen.class);
-        List<Seen> last = new ArrayList<>(seen.all());
         visitRestated(afterPosition, block -> {
             Window window = block.window();
             if (listed.stream().noneMatch(span -> span.holds(window))
                     && mended.stream()
                             .allMatch(order ->
                                     window.startS() > order.atS() || order.foundSealed(window, routing, settings))) {
-                last.stream()
-                        .filter(before -> mayBeOfOneRun(before, block))
-                        .forEach(before -> gaps.add(new Head(
-                                0,
-                                new Target(before.window().endS(), window.startS(), null),
-                                block.version(),
-                                block.version() + UNKNOWN)));
-                last.removeIf(before -> before.window().sizeS() == window.sizeS());
-                last.add(new Seen(window, block.version(), block.atS()));
+                doubt(reachOfRun(block), block.version(), found);
                 add(Target.of(window), block.version(), found);
             }
         });
-        seen.put(last.stream());
-        gaps.removeIf(gap -> Head.of(gap.target(), found).isPresent());
         List<Head> later =
                 revisions.heads.all().stream().filter(head -> head.number() > 0).toList();
-        revisions.heads.put(Stream.of(gaps, found, later).flatMap(List::stream));
+        revisions.heads.put(Stream.concat(found.stream(), later.stream()));
     }
 
-    /** A run left no trace where nothing differed. So nobody knows who is to bill the windows between these, and their backfills wait. */
-    private static boolean mayBeOfOneRun(Seen before, AdjustmentBlock next) {
-        return before.window().sizeS() == next.window().sizeS()
-                && before.window().endS() < next.window().startS()
-                && before.version().equals(next.version())
-                && next.atS() - before.atS() <= MOST_BETWEEN_PIECES_S;
+    /** All that the run which recorded this can have covered. It took only sealed windows. */
+    private Target reachOfRun(AdjustmentBlock block) {
+        Window window = block.window();
+        long longestS = LONGEST_RUN * settings.smallestS();
+        long sealedS = block.atS() - (settings.sealsAtS(window) - window.endS());
+        long untilS = Math.min(
+                window.startS() + longestS,
+                Window.containing(settings.smallestS(), sealedS).startS());
+        return new Target(window.endS() - longestS, Math.max(untilS, window.endS()), null);
+    }
+
+    /** A run left no trace where nothing differed. So nobody knows who is to bill the rest of its reach, and backfills wait there. */
+    private static void doubt(Target reach, String version, List<Head> heads) {
+        Predicate<Head> doubted = head -> head.onlyBackfills() && head.target().overlaps(reach);
+        long fromS = heads.stream().filter(doubted).mapToLong(Head::fromS).reduce(reach.fromS(), Math::min);
+        long untilS = heads.stream().filter(doubted).mapToLong(Head::untilS).reduce(reach.untilS(), Math::max);
+        heads.removeIf(doubted);
+        heads.replaceAll(
+                head -> head.version().equals(version) || !head.target().overlaps(reach)
+                        ? head
+                        : new Head(0, head.target(), head.version(), head.version() + Head.UNKNOWN));
+        heads.add(0, new Head(0, fromS, untilS, version, version + Head.UNKNOWN, null, true));
     }
 
     /** Joins it to the last head if it can, since every step of a backfill carries them all. */
     private static void add(Target window, String version, List<Head> heads) {
-        if (Head.of(window, heads)
-                        .filter(last -> last.version().equals(version))
-                        .isPresent()
-                && heads.stream().noneMatch(head -> !head.version().equals(version) && window.holds(head.target()))) {
+        String build = Build.unrecordedId(version);
+        if (Head.of(window, heads).filter(last -> last.build().equals(build)).isPresent()
+                && heads.stream().noneMatch(head -> !head.build().equals(build) && window.holds(head.target()))) {
             return;
         }
         heads.removeIf(head -> window.holds(head.target()));
         Head last = heads.isEmpty() ? null : heads.get(heads.size() - 1);
-        boolean joins = last != null && last.version().equals(version) && last.untilS() == window.fromS();
+        boolean joins = last != null && last.build().equals(build) && last.untilS() == window.fromS();
         long fromS = joins ? heads.remove(heads.size() - 1).fromS() : window.fromS();
-        heads.add(new Head(0, new Target(fromS, window.untilS(), null), version, Build.unrecordedId(version)));
+        heads.add(new Head(0, new Target(fromS, window.untilS(), null), version, build));
     }
 
     private void visitRestated(long afterPosition, Consumer<AdjustmentBlock> visitor) {

@@ -182,12 +182,12 @@ final class BackfillFeeder implements Backfiller.Host {
 
     /** No patch mends a kept build, so its failure is no report of the version's, and names another way on. */
     private String taskFor(Head restated) {
-        String task =
-                "%s with build %s, which restated its window (name another with: switchyard restate %s --with VERSION --later-backfills)"
-                        .formatted(
-                                task(COMPUTE),
-                                restated.build(),
-                                restated.target().options());
+        String with = restated.hasUnknownBuild()
+                ? "in windows that release 0.3 may have restated with %s, which it did not record (name the version for each part of the span"
+                        .formatted(restated.version())
+                : "with build %s, which restated its window (name another".formatted(restated.build());
+        String task = "%s %s with: switchyard restate %s --with VERSION --later-backfills)"
+                .formatted(task(COMPUTE), with, restated.target().options());
         keptBuildTasks.add(task);
         return task;
     }
