@@ -11,6 +11,6 @@ and the flag would no longer pick out the windows that are known to lack somethi
 A PostgreSQL sink that had copied them keeps them in `superseded_adjustments`. It knows that those windows are short, so [its view refuses them](N-view-invoices-missed-windows.md) until the operator deletes those rows. Only a copy that is written as corrections are made could close this.
 
 **It is said where an invoice is made.** Whoever invoices did not see what `restore` printed. So `/v1/invoice-standing` has `lacks_corrections_after` for a span with such windows, also after further moves, and `export` and the sink warn.
-`usage` and the read of a window stay silent: a sealed reply never changes, and the manual promises that restored windows read exactly as before. A view in PostgreSQL can only answer or fail.
+`usage` and `export --json` have that field too, since programs invoice from them. The read of a window stays as it was, for it holds no corrections. A view in PostgreSQL can only answer or fail.
 
-**Tests.** `RestoreTest.windowsOfALostClusterSayThroughLaterMovesThatTheyLackItsLastCorrections`, `MetersTest` and `FenceTest.aClosedClusterEndsAnOperatorsRestatementAndBeginsNoneUntilItIsOpenAgain`.
+**Tests.** `RestoreTest.windowsOfALostClusterSayThroughLaterMovesThatTheyLackItsLastCorrections`, `PeriodUsageTest`, `KeepingDataTest`, `MetersTest` and `FenceTest.aClosedClusterEndsAnOperatorsRestatementAndBeginsNoneUntilItIsOpenAgain`.

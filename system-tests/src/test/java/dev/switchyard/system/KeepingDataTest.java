@@ -3,6 +3,7 @@ package dev.switchyard.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.backup.BackupParser;
 import dev.switchyard.core.control.cluster.Retention;
@@ -43,6 +44,7 @@ class KeepingDataTest {
     private long rampedS;
     private long lostS;
     private JsonNode feed;
+    private JsonNode backedUpAt;
 
     @ParameterizedTest
     @CsvSource({"1, 1", "2, 3"})
@@ -64,6 +66,11 @@ class KeepingDataTest {
 
             JsonNode restored = fresh.done("restore", file);
             assertThat(fresh.done("restore", file)).isEqualTo(restored);
+            replies.forEach((path, reply) -> {
+                if (path.contains("/usage")) {
+                    ((ObjectNode) reply).set("lacks_corrections_after", backedUpAt);
+                }
+            });
             replies.forEach((path, reply) -> assertThat(user.get(path)).as(path).isEqualTo(reply));
             assertThat(fresh.done("retention").path("windows_s"))
                     .as("kept for ever, as they were")
@@ -170,6 +177,7 @@ class KeepingDataTest {
         old.done("retention", "--log", "40d", "--remember", "7d");
         lostS = user.sendNow("lost", TENANTS);
         JsonNode backup = old.done("backup", file);
+        backedUpAt = backup.get("taken_at");
         assertThat(List.of(backup.get("windows").asInt(), backup.get("fetched").asInt()))
                 .containsExactly(3, 2);
 

@@ -11,13 +11,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param totals by meter; null unless every window is final
  * @param adjustedTotals the same, with the windows' adjustments so far
+ * @param lacksCorrectionsAfter null unless some windows are from a lost cluster's backup, which was taken at this time
  */
 public record Usage(
         String status,
         boolean sealed,
         List<Part> windows,
         @Nullable List<MeterTotal> totals,
-        @Nullable List<MeterTotal> adjustedTotals) {
+        @Nullable List<MeterTotal> adjustedTotals,
+        @Nullable Instant lacksCorrectionsAfter) {
     /** @param settled whether an incomplete window, which never says that it is sealed, has stopped changing */
     public record Part(
             Instant start,

@@ -163,7 +163,11 @@ public final class ExportCommand implements Subcommand {
         return writer -> {
             Export.Summary summary = export.writeTo(writer);
 
-            return new Export.Summary(summary.windows(), summary.rows(), summary.unsealed() + unsettled);
+            return new Export.Summary(
+                    summary.windows(),
+                    summary.rows(),
+                    summary.unsealed() + unsettled,
+                    standing.lacksCorrectionsAfter());
         };
     }
 

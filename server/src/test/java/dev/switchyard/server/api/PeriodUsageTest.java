@@ -38,6 +38,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The tenant uses 1 a second, so a sum is the number of seconds that were counted. Log time is 10:05:59 on 4 January. */
 class PeriodUsageTest {
@@ -147,6 +148,22 @@ class PeriodUsageTest {
         assertThat(fields(reply, "status", "sealed")).containsExactly("incomplete", "false");
         assertThat(reply.get("totals")).isNotEmpty();
         assertThat(client.get(JANUARY).json().get("status").asText()).isEqualTo("pending");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"period=2026-12", "period=2026-12&window=1h"})
+    void aTotalFromALostClustersBackupSaysWhichCorrectionsItLacks(String span) throws IOException {
+        assertThat(client.get(USAGE + span).json().has("lacks_corrections_after"))
+                .isFalse();
+
+        Instant backedUp = Instant.parse("2027-01-02T03:04:05Z");
+        node.answer("invoiceStanding", new InvoiceStanding(1, true, null, List.of(), backedUp));
+
+        assertThat(client.get(USAGE + span)
+                        .json()
+                        .path("lacks_corrections_after")
+                        .asText())
+                .isEqualTo(backedUp.toString());
     }
 
     @Test

@@ -55,7 +55,8 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
             Instant from,
             Instant to,
             @Nullable Instant through,
-            @Nullable Instant asOf) {}
+            @Nullable Instant asOf,
+            @Nullable Instant lacksCorrectionsAfter) {}
 
     @Override
     public List<WindowRun> runs() {
@@ -102,7 +103,8 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
         Instant from = Instant.ofEpochSecond(asked.fromS);
         Instant to = Instant.ofEpochSecond(asked.toS);
         if (pending.isPresent()) {
-            return json.parts(json.object(new Head(overall.status(), false, from, to, null, null), Source.empty()));
+            return json.parts(
+                    json.object(new Head(overall.status(), false, from, to, null, null, null), Source.empty()));
         }
         Instant through = runs.isEmpty()
                 ? from
@@ -110,7 +112,14 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
         UsageTotals.Overall shown = through.equals(to)
                 ? totals.withCorrections(overall, asked.incompleteWanted)
                 : totals.unsealed("partial");
-        Head head = new Head(shown.status(), shown.sealed(), from, to, through, asOf(windows));
+        Head head = new Head(
+                shown.status(),
+                shown.sealed(),
+                from,
+                to,
+                through,
+                asOf(windows),
+                totals.standing().lacksCorrectionsAfter());
         return json.parts(json.object(head, totals.fields(json, new PageCursor(sorted.pages()))));
     }
 

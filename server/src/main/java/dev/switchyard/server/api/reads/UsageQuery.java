@@ -7,14 +7,19 @@ import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.ledger.WindowRead;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** One tenant's windows of one size, each in a group of its own, and then their totals. */
 record UsageQuery(WindowRun run, Selection rows, boolean incompleteWanted, UsageTotals totals)
         implements RowReads.Query {
+    private record Head(
+            String status, boolean sealed, @Nullable Instant lacksCorrectionsAfter) {}
+
     @Override
     public List<WindowRun> runs() {
         return List.of(run);
@@ -49,6 +54,8 @@ record UsageQuery(WindowRun run, Selection rows, boolean incompleteWanted, Usage
         if (!overall.status().equals(UsageTotals.PENDING)) {
             fields = fields.then(() -> totals.fields(json, groups));
         }
-        return json.parts(json.object(overall, fields));
+        Head head =
+                new Head(overall.status(), overall.sealed(), totals.standing().lacksCorrectionsAfter());
+        return json.parts(json.object(head, fields));
     }
 }
