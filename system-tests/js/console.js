@@ -17,6 +17,12 @@ async function checkLookUp() {
   await page.selectOption("#size", { index: 0 });
   await sees("#usage", "calls");
   await sees("#usage", "+4,321");
+  await page.getByLabel("Tenant").fill(tenant);
+  await press("#event-search", "List");
+  await sees("#events", "accepted");
+  await page.getByLabel("Event id").fill("no such id");
+  await press("#event-search", "List");
+  await page.locator("#events p").filter({ hasText: /^0 events/ }).waitFor();
 }
 
 async function checkPhone() {

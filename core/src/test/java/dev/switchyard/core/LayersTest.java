@@ -22,6 +22,7 @@ class LayersTest {
             "adjustment",
             "refusal",
             "partition",
+            "listing",
             "worker",
             "revision",
             "ledger.reply",

@@ -32,6 +32,8 @@ import dev.switchyard.server.ledger.CommitSender;
 import dev.switchyard.server.ledger.LedgerMemory;
 import dev.switchyard.server.ledger.LedgerService;
 import dev.switchyard.server.ledger.RemoteLedger;
+import dev.switchyard.server.listing.LogSearch;
+import dev.switchyard.server.listing.TenantEventsRoute;
 import dev.switchyard.server.metrics.FinalityProbe;
 import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.server.overload.CoreShortage;
@@ -40,6 +42,7 @@ import dev.switchyard.server.overload.Turnstile;
 import dev.switchyard.server.partition.IdentityCounts;
 import dev.switchyard.server.partition.IdentityRoutes;
 import dev.switchyard.server.partition.Partitions;
+import dev.switchyard.server.partition.StoredLogs;
 import dev.switchyard.server.partition.WarmUp;
 import dev.switchyard.server.runtime.BootFolder;
 import dev.switchyard.server.runtime.Descriptors;
@@ -185,6 +188,7 @@ public final class Node implements AutoCloseable {
                                 ? control.machine(replica)
                                 : ledgerService.machine(group, replica, control)));
 
+        keep(new LogSearch(settings, new StoredLogs(partitions, host::replicas), peerPort));
         NodeMetrics metrics = new NodeMetrics();
         metrics.watch(budget);
         metrics.gauge(
@@ -259,6 +263,7 @@ public final class Node implements AutoCloseable {
         routes.add(new LateBilling(ingest.refusals(), ingest::billLate).route());
         routes.addAll(new IdentityRoutes(config.charter(), partitions, caller).serve(peerPort));
         routes.addAll(RefusalRoutes.of(ingest.refusals()));
+        routes.addAll(new TenantEventsRoute(config.charter(), control, ledger, caller).routes());
         routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes(reads));
         routes.add(new AdjustedRowsRoute(ledger, settings).route(reads));
         keep(new HttpApi(senders, tls == null ? null : tls.server(), services, routes))

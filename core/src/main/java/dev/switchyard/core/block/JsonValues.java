@@ -23,7 +23,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Turns JSON into what a job sees: strings, {@link BigDecimal}s, booleans, lists, maps and nulls. */
-final class JsonValues {
+public final class JsonValues {
     /** Apart, so that a job that reads only plain values never loads and compiles a JSON parser. */
     private static final class Parser {
         /** Whatever was accepted must be readable, and Jackson's own limits are lower. */
@@ -93,7 +93,7 @@ final class JsonValues {
 
     private JsonValues() {}
 
-    static @Nullable Object parse(Bytes json) {
+    public static @Nullable Object parse(Bytes json) {
         String text = json.isEmpty() || json.array()[json.offset()] == '{' ? "" : text(json);
         return switch (text) {
             case "null" -> null;
@@ -101,6 +101,11 @@ final class JsonValues {
             case "false" -> false;
             default -> isPlainString(text) ? text.substring(1, text.length() - 1) : Parser.parse(json);
         };
+    }
+
+    /** One that reads whatever was accepted. */
+    public static JsonParser parser(Bytes json) throws IOException {
+        return Parser.JSON.createParser(json.array(), json.offset(), json.length());
     }
 
     /** By class, since a test for an interface that fails takes a search. */

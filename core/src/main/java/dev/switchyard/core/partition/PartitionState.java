@@ -50,6 +50,9 @@ public final class PartitionState {
     private final TreeMap<Long, Long> unrecorded = new TreeMap<>();
     private @Nullable PartitionLeader leader;
     private long keepThrough = Long.MIN_VALUE;
+    /** It has read the log only from this time on. */
+    private final long resumedAtS;
+
     private long checkpointedBytes;
     private long trimS;
     private long lastEventsIndex;
@@ -108,6 +111,7 @@ public final class PartitionState {
             identities.closeGeneration(from.index(), 0, from.timeS());
         }
         closedIndex = from.index();
+        resumedAtS = from.timeS();
         dueS = from.withoutParked().usableFromS(settings);
         reader = new LogReader(settings, from, room.keptBytes());
         forget();
@@ -299,6 +303,11 @@ public final class PartitionState {
     /** By serial, the indexes of the entries with backfilled events that the ledger may not have yet. The log keeps them. */
     public NavigableMap<Long, Long> unrecordedBackfills() {
         return Collections.unmodifiableNavigableMap(unrecorded);
+    }
+
+    /** No event has been backfilled at a later log time. */
+    public long lastBackfillS() {
+        return Math.max(resumedAtS, Backfill.timeOfSerialS(reader.lastBackfill()));
     }
 
     private boolean holdsUnrecordedThrough(long index) {

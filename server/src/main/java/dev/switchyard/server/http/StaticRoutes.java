@@ -34,6 +34,7 @@ public final class StaticRoutes {
             "console/ramp.js",
             "console/windows.js",
             "console/health.js",
+            "console/events.js",
             "console/records.js");
 
     private StaticRoutes() {}

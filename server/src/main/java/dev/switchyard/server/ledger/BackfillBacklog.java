@@ -60,7 +60,7 @@ public final class BackfillBacklog {
     }
 
     /** A backfill stays in the log that took it, so the logs from before each split count too. */
-    static IntStream logsOf(int bucket, Partitioner founded, int logs) {
+    public static IntStream logsOf(int bucket, Partitioner founded, int logs) {
         return IntStream.iterate(founded.logs(), count -> count <= logs, count -> 2 * count)
                 .flatMap(count -> IntStream.range(0, founded.spread())
                         .map(way -> founded.withLogs(count).log(bucket, way * founded.stride())))

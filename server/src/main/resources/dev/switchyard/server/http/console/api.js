@@ -17,7 +17,7 @@ export function takeTokenFromAddress() {
   }
 }
 
-export const get = (path) => call(path, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
+export const get = (path, reviver) => call(path, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) }, reviver);
 
 /** With the revision, a command that the network holds up cannot land after a later one. */
 export async function command(name, fields) {
@@ -27,13 +27,13 @@ export async function command(name, fields) {
 }
 
 /** An error has the HTTP `status` if the node answered. */
-async function call(path, options) {
+async function call(path, options, reviver) {
   if (!/^[!-~]+$/.test(sessionStorage.getItem(KEY))) {
     throw Object.assign(new Error("A token has no spaces, curly quotes or accents."), { status: 401 });
   }
   const headers = { Authorization: `Bearer ${sessionStorage.getItem(KEY)}`, "Content-Type": "application/json" };
   const response = await fetch(path, { ...options, headers });
-  const body = await response.json();
+  const body = JSON.parse(await response.text(), reviver);
   if (!response.ok) throw Object.assign(new Error(body.detail), { status: response.status });
   return body;
 }

@@ -2,6 +2,7 @@
 
 import { forgetToken, get, hasToken, setToken, takeTokenFromAddress } from "./api.js";
 import { byId, note, pill, show } from "./dom.js";
+import { forgetEvents, listEvents } from "./events.js";
 import { alertBox, alertsOf, showNodes, showSummary, showVersions } from "./health.js";
 import { listenToButtons, showRamp } from "./ramp.js";
 import { chooseTenant, lookUp, showDifferences, showTrail, showWindowSizes } from "./records.js";
@@ -117,7 +118,11 @@ onSubmit("lookup", () => {
   chooseTenant(byId("tenant").value);
   refresh();
 });
-byId("tenant").oninput = () => chooseTenant(null);
+onSubmit("event-search", () => byId("tenant").reportValidity() && listEvents());
+byId("tenant").oninput = () => {
+  chooseTenant(null);
+  forgetEvents();
+};
 byId("size").onchange = () => byId("lookup").requestSubmit();
 byId("older").onclick = () => {
   trailLimit = Math.min(MOST_TRAIL, trailLimit + TRAIL_PAGE);

@@ -1,0 +1,93 @@
+package dev.switchyard.cli.operate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import dev.switchyard.cli.Failure;
+import dev.switchyard.cli.Text;
+import dev.switchyard.client.api.ApiException;
+import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.core.block.JsonValues;
+import dev.switchyard.protocol.Bytes;
+import java.io.IOException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "events",
+        description = {
+            "Print the events behind a tenant's totals, one JSON object a line.",
+            "Each event that counts comes once, backfilled ones too, in no order of time."
+        })
+public final class EventsCommand extends ClusterCommand {
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+    @Option(names = "--tenant", required = true, paramLabel = "NAME", description = "The events' subject.")
+    private String tenant = "";
+
+    @Option(
+            names = "--from",
+            required = true,
+            paramLabel = "TIME",
+            description = "By the events' own time, such as 2027-01-04T10:00:00Z.")
+    private String from = "";
+
+    @Option(names = "--to", required = true, paramLabel = "TIME", description = "Events of this time are left out.")
+    private String to = "";
+
+    @Option(names = "--meter", paramLabel = "TYPE", description = "Only events of this type.")
+    private @Nullable String meter;
+
+    @Option(names = "--id", paramLabel = "ID", description = "Only events with this id.")
+    private @Nullable String id;
+
+    private long printed;
+
+    @Override
+    public Integer call() throws IOException {
+        ClusterApi api = cluster.api().withTimeout(PATIENCE).withPatience(PATIENCE);
+        String path = "/v1/tenant-events?limit=10000" + parameter("tenant", tenant) + parameter("from", from)
+                + parameter("to", to) + parameter("meter", meter) + parameter("id", id);
+        try {
+            String next = null;
+            do {
+                next = print(api.getBytes(path + parameter("after", next)));
+            } while (next != null && !out.stdout().checkError());
+        } catch (ApiException e) {
+            throw printed == 0 ? e : Failure.unknown("the list is cut short: " + e.getMessage());
+        }
+        if (out.json()) {
+            out.stdout().println(printed == 0 ? "[]" : "]");
+        }
+        return 0;
+    }
+
+    private static String parameter(String name, @Nullable String value) {
+        return value == null ? "" : "&" + name + "=" + ClusterApi.escape(value);
+    }
+
+    /** Passes each event's text on as it is, so that no number is spelled anew. Returns the page's {@code next}. */
+    private @Nullable String print(byte[] page) throws IOException {
+        try (JsonParser in = JsonValues.parser(Bytes.of(page))) {
+            String next = null;
+            in.nextToken();
+            for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
+                in.nextToken();
+                next = field.equals("next") ? in.getText() : next;
+                while (field.equals("events") && in.nextToken() == JsonToken.START_OBJECT) {
+                    int start = (int) in.currentTokenLocation().getByteOffset();
+                    int end = (int) in.skipChildren().currentLocation().getByteOffset();
+                    out.stdout()
+                            .print((!out.json() ? "" : printed == 0 ? "[" : ",")
+                                    + Text.line(new String(page, start, end - start, UTF_8)) + "\n");
+                    printed++;
+                }
+                in.skipChildren();
+            }
+            return next;
+        }
+    }
+}
