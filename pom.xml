@@ -14,6 +14,7 @@
     <module>transport</module>
     <module>core</module>
     <module>storage</module>
+    <module>conversion</module>
     <module>raft</module>
     <module>worker</module>
     <module>client</module>

@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>dev.switchyard</groupId>
+      <artifactId>switchyard-conversion</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.switchyard</groupId>
       <artifactId>switchyard-raft</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -221,7 +221,7 @@ MISTAKES = {
     ],
     "the guard's repair needs the founding jar to be whole": [
         ("VersionRules", "Build build = nextBuild(name,", "Build build = newBuild(name,"),
-        ("ControlState", "|| (upgraded && inUse(sha256))", ""),
+        ("ControlState", "|| inUse(sha256)", ""),
     ],
     "an old guard's repair copies the rows of two builds of the base": [
         ("CopiedRowsRules", "window -> !replayed &&", "window -> false &&"),

@@ -21,7 +21,7 @@ EDITS = [
     ("Heartbeat", r"Release\.THIS", "Release.THIS, null"),
     ("LocalReplicas", r"Release\.THIS", 'Release.THIS, GATE(copy.get().timeline()) ? "fine" : null'),
     # A format of control's snapshot, of which it takes so many that a node which goes back meets one.
-    ("ControlState", r"expectFormat\(1, SNAPSHOT_FORMAT", r"\g<0> + 1"),
+    ("ControlState", r"expectFormat\(SNAPSHOT_FORMAT", r"\g<0>, SNAPSHOT_FORMAT + 1"),
     ("ControlState", r"putByte\(SNAPSHOT_FORMAT", r"\g<0> + (GATE(timeline) ? 1 : 0)"),
     ("ControlReplica", r"TRIM_AFTER_ENTRIES = \d+", "TRIM_AFTER_ENTRIES = 8"),
 ]

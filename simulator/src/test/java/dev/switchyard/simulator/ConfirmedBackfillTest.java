@@ -36,8 +36,11 @@ class ConfirmedBackfillTest {
         Node late = cluster.nodeOn(cluster.ledgerLog(GroupId.LEDGER).leader().machine);
         late.feedDelayMs = 600_000;
         leadElsewhere(0, late);
-        cluster.split();
-        world.runFor(10_000);
+        // A decision is void if a tick overtakes it.
+        for (int tries = 0; tries < 10 && cluster.partitions.size() == 1; tries++) {
+            cluster.split();
+            world.runFor(10_000);
+        }
         leadElsewhere(1, late);
         cluster.nodes.forEach(node -> node.deadWorkers.add("v1"));
 

@@ -1,7 +1,5 @@
 package dev.switchyard.core.control;
 
-import com.fasterxml.jackson.annotation.JsonSubTypes;
-import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.switchyard.core.control.cluster.Births;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.timeline.BucketSet;
@@ -11,40 +9,8 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What the leader asks the {@link Rules} for. A revision is the one that it was prepared at: at any other, it is void.
- * Releases up to 0.4 logged these themselves, in JSON. A new kind is never stored, and needs no name here.
- */
-@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "change")
-@JsonSubTypes({
-    @JsonSubTypes.Type(value = Change.Tick.class, name = "tick"),
-    @JsonSubTypes.Type(value = Change.Barrier.class, name = "barrier"),
-    @JsonSubTypes.Type(value = Change.Upgrade.class, name = "upgrade"),
-    @JsonSubTypes.Type(value = Change.Order.class, name = "order"),
-    @JsonSubTypes.Type(value = Change.Step.class, name = "step"),
-    @JsonSubTypes.Type(value = Change.Finish.class, name = "finish"),
-    @JsonSubTypes.Type(value = Change.Abort.class, name = "abort"),
-    @JsonSubTypes.Type(value = Change.Repair.class, name = "repair"),
-    @JsonSubTypes.Type(value = Change.Replace.class, name = "replace"),
-    @JsonSubTypes.Type(value = Change.Loaded.class, name = "loaded"),
-    @JsonSubTypes.Type(value = Change.Fence.class, name = "fence"),
-    @JsonSubTypes.Type(value = Change.LateUse.class, name = "late_use"),
-    @JsonSubTypes.Type(value = Change.Joined.class, name = "joined"),
-    @JsonSubTypes.Type(value = Change.Moves.class, name = "moves"),
-    @JsonSubTypes.Type(value = Change.Split.class, name = "split"),
-    @JsonSubTypes.Type(value = Change.Born.class, name = "born"),
-    @JsonSubTypes.Type(value = Change.JarChunk.class, name = "jar_chunk")
-})
+/** What the leader asks the {@link Rules} for. A revision is the one that it was prepared at: at any other, it is void. */
 public sealed interface Change {
-    /** Only in an {@link OldRequest}. */
-    record Tick(long timeS) implements Change {}
-
-    /** Only in an {@link OldRequest}. */
-    record Barrier(long mark) implements Change {}
-
-    /** Entries before the first of these follow the rules of release 0.3, so that a replay does what they did. */
-    record Upgrade() implements Change {}
-
     /** Makes a promise of an older release's span for identities, cut to what the nodes have room for. */
     record FitRemember(long keepableS) implements Change {}
 
@@ -54,11 +20,8 @@ public sealed interface Change {
      * @param buckets for {@code ramp set}, the candidate's
      * @param objection why the ledger's or the nodes' state forbids it, if it would change anything
      * @param sealedS which windows were sealed a moment ago; null if the ledger does not answer, or it does not matter
-     * @param guards false in entries up to release 0.2, whose plans held no window from sealing
      * @param recomputing whether the ledger had yet to finish a recompute of the command's version
-     * @param refusalHolds false in older entries, where a refused stop overtook other commands only before the first ramp
-     * @param held the versions whose recomputes the ledger had yet to finish; null in older entries, where a plain patch held nothing
-     * @param byMember for a plan's {@link GuardTerms}; false in entries up to release 0.4
+     * @param held the versions whose recomputes the ledger had yet to finish
      */
     record Order(
             Request request,
@@ -66,32 +29,12 @@ public sealed interface Change {
             @Nullable BucketSet buckets,
             @Nullable String objection,
             @Nullable Map<String, Long> sealedS,
-            boolean guards,
             boolean recomputing,
-            boolean refusalHolds,
-            @Nullable List<String> held,
-            boolean byMember)
-            implements Change {
-        public Order(
-                Request request,
-                long revision,
-                @Nullable BucketSet buckets,
-                @Nullable String objection,
-                @Nullable Map<String, Long> sealedS,
-                boolean guards,
-                boolean recomputing,
-                boolean refusalHolds,
-                @Nullable List<String> held) {
-            this(request, revision, buckets, objection, sealedS, guards, recomputing, refusalHolds, held, true);
-        }
-    }
+            List<String> held)
+            implements Change {}
 
-    /**
-     * The plan's next step.
-     *
-     * @param guards as in an {@link Order}
-     */
-    record Step(long revision, BucketSet buckets, String note, boolean guards) implements Change {}
+    /** The plan's next step. */
+    record Step(long revision, BucketSet buckets, String note) implements Change {}
 
     /** The plan's last step has been watched for long enough. */
     record Finish(long revision) implements Change {}
@@ -102,29 +45,18 @@ public sealed interface Change {
     /**
      * A guarded window differs from the base's.
      *
-     * @param holdsCopies false in older entries, which left windows with copies of the candidate's own rows free to seal
-     * @param keepsBuild whether the candidate has moved on, so that only the guard's windows change; null in older entries
+     * @param keepsBuild whether the candidate has moved on, so that only the guard's windows change
      */
-    record Repair(
-            long revision,
-            GuardTerms guard,
-            String reason,
-            Map<String, Long> sealedS,
-            boolean holdsCopies,
-            @Nullable Boolean keepsBuild)
+    record Repair(long revision, GuardTerms guard, String reason, Map<String, Long> sealedS, boolean keepsBuild)
             implements Change {}
 
     /**
      * A version's recomputed rows have caught up.
      *
      * @param sealedS which windows were sealed when the ledger began to hold the rest
-     * @param logAfterS the log after this tick is there, whatever the retention; null in older entries
+     * @param logAfterS the log after this tick is there, whatever the retention
      */
-    record Replace(
-            long revision,
-            String version,
-            Map<String, Long> sealedS,
-            @Nullable Long logAfterS) implements Change {}
+    record Replace(long revision, String version, Map<String, Long> sealedS, long logAfterS) implements Change {}
 
     /** Workers have loaded a new build, or cannot. */
     record Loaded(String version, String build, @Nullable String error) implements Change {}
@@ -132,12 +64,8 @@ public sealed interface Change {
     /** Workers have had their time to take up a version's new build, so its older ones may commit no more. */
     record Fence(String version, String build) implements Change {}
 
-    /**
-     * A version's build has used an event after {@code process} returned, so its totals may lack additions.
-     *
-     * @param tellsLedger false in entries up to release 0.4
-     */
-    record LateUse(String version, String build, String error, boolean tellsLedger) implements Change {}
+    /** A version's build has used an event after {@code process} returned, so its totals may lack additions. */
+    record LateUse(String version, String build, String error) implements Change {}
 
     /** Nodes that are new, have started for the first time, or have a new address. */
     record Joined(List<Member> members) implements Change {}
@@ -153,7 +81,4 @@ public sealed interface Change {
 
     /** Drops the jars that no build has used since they were uploaded, an hour ago. */
     record ForgetJars() implements Change {}
-
-    /** Only in an {@link OldRequest}. */
-    record JarChunk(String sha256, int index, int count) implements Change {}
 }

@@ -14,8 +14,7 @@ import dev.switchyard.protocol.Encoder;
     @JsonSubTypes.Type(value = ControlEntry.JarChunk.class, name = "jar_chunk"),
     @JsonSubTypes.Type(value = Decision.class, name = "decision")
 })
-public sealed interface ControlEntry
-        permits ControlEntry.Tick, ControlEntry.Barrier, ControlEntry.JarChunk, Decision, OldRequest {
+public sealed interface ControlEntry permits ControlEntry.Tick, ControlEntry.Barrier, ControlEntry.JarChunk, Decision {
     int FORMAT = 3;
 
     record Tick(long timeS) implements ControlEntry {}
@@ -36,8 +35,6 @@ public sealed interface ControlEntry
 
     /** Leaves the decoder at the attachment. */
     static ControlEntry read(Decoder in) {
-        int start = in.position();
-        in.expectFormat(1, FORMAT, "a control entry");
-        return in.array()[start] == FORMAT ? in.getJson(ControlEntry.class) : OldRequest.read(in);
+        return in.expectFormat(FORMAT, "a control entry").getJson(ControlEntry.class);
     }
 }

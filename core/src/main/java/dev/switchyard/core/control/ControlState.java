@@ -19,6 +19,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Control's state machine: a function of its log alone. One thread uses it, and its getters return immutable values. */
@@ -27,7 +28,6 @@ public final class ControlState {
     /** The trail's action for a change that could not be carried out, and so changed nothing. */
     public static final String VOID = "void";
 
-    /** Format 1, up to release 0.3, lacks the last four fields, and format 2 the last. */
     private static final int SNAPSHOT_FORMAT = 3;
 
     private static final int MAX_TRAIL = 50_000;
@@ -40,7 +40,6 @@ public final class ControlState {
     /** How far partitions may have trimmed their logs under earlier settings of retention. */
     long logTrimmedS;
 
-    boolean upgraded;
     Precedence precedence;
 
     /** The versions whose older builds may still commit. Immutable. */
@@ -64,9 +63,8 @@ public final class ControlState {
             List<Answer> answers,
             Map<String, Jar> jars,
             long logTrimmedS,
-            boolean upgraded,
-            @Nullable Precedence precedence,
-            @Nullable List<String> unfenced,
+            Precedence precedence,
+            List<String> unfenced,
             long decisions) {}
 
     private ControlState(Settings settings, Snapshot snapshot) {
@@ -75,9 +73,8 @@ public final class ControlState {
         config = snapshot.config();
         roster = snapshot.roster();
         logTrimmedS = snapshot.logTrimmedS();
-        upgraded = snapshot.upgraded();
-        precedence = Objects.requireNonNullElse(snapshot.precedence(), Precedence.NONE);
-        unfenced = Objects.requireNonNullElse(snapshot.unfenced(), List.of());
+        precedence = snapshot.precedence();
+        unfenced = snapshot.unfenced();
         decisions = snapshot.decisions();
         trail = new ArrayList<>(snapshot.trail());
         snapshot.answers().forEach(answer -> answers.put(answer.id(), answer.outcome()));
@@ -100,14 +97,13 @@ public final class ControlState {
                         List.of(),
                         jars,
                         0,
-                        false,
-                        null,
-                        null,
+                        Precedence.NONE,
+                        List.of(),
                         0));
     }
 
     public static ControlState restore(Settings settings, Bytes snapshot) {
-        Decoder in = new Decoder(snapshot).expectFormat(1, SNAPSHOT_FORMAT, "control's snapshot");
+        Decoder in = new Decoder(snapshot).expectFormat(SNAPSHOT_FORMAT, "control's snapshot");
         return new ControlState(settings, in.getJson(Snapshot.class));
     }
 
@@ -117,17 +113,7 @@ public final class ControlState {
 
     private Snapshot contents() {
         return new Snapshot(
-                timeline,
-                config,
-                roster,
-                trail,
-                keptAnswers(),
-                jars,
-                logTrimmedS,
-                upgraded,
-                precedence,
-                unfenced,
-                decisions);
+                timeline, config, roster, trail, keptAnswers(), jars, logTrimmedS, precedence, unfenced, decisions);
     }
 
     private List<Answer> keptAnswers() {
@@ -144,8 +130,6 @@ public final class ControlState {
             store(chunk);
         } else if (entry instanceof Decision decision && decision.basis().holdsIn(this)) {
             take(decision);
-        } else if (entry instanceof OldRequest request) {
-            apply(request.change());
         }
         trimTrail();
     }
@@ -157,8 +141,14 @@ public final class ControlState {
 
     /** What the rules make of the changes, once the basis's ticks have come; null if nothing. This state stays as it is. */
     public @Nullable Decision decide(Decision.Basis basis, List<Change> changes) {
+        return decide(basis, changes, ControlState::apply);
+    }
+
+    /** With other rules, since a test needs one that is faulty. */
+    public @Nullable Decision decide(
+            Decision.Basis basis, List<Change> changes, BiConsumer<ControlState, Change> rules) {
         ControlState draft = after(basis);
-        changes.forEach(draft::apply);
+        changes.forEach(change -> rules.accept(draft, change));
         ControlState replica = after(basis);
         if (draft.contents().equals(replica.contents())) {
             return null;
@@ -199,7 +189,6 @@ public final class ControlState {
                         .toList(),
                 forgottenJars,
                 logTrimmedS,
-                upgraded,
                 precedence,
                 unfenced);
     }
@@ -216,7 +205,6 @@ public final class ControlState {
                         decision.forgottenJars().get(jar.getKey()),
                         jar.getValue().touchedS()));
         logTrimmedS = decision.logTrimmedS();
-        upgraded = decision.upgraded();
         precedence = decision.precedence();
         unfenced = decision.unfenced();
     }
@@ -247,11 +235,6 @@ public final class ControlState {
         return roster;
     }
 
-    /** Whether it has applied a {@link Change.Upgrade}. */
-    public boolean isUpgraded() {
-        return upgraded;
-    }
-
     /** The versions that have a new build, and no fence yet against their older ones. */
     public List<String> unfenced() {
         return unfenced;
@@ -266,7 +249,7 @@ public final class ControlState {
     void setUnfenced(String version, boolean lacksFence) {
         List<String> next = new ArrayList<>(unfenced);
         next.remove(version);
-        if (lacksFence && upgraded) {
+        if (lacksFence) {
             next.add(version);
         }
         unfenced = List.copyOf(next);
@@ -274,7 +257,7 @@ public final class ControlState {
 
     /** Whether a new build may have the jar. The founding jar looks incomplete while it is uploaded again. */
     boolean hasJar(String sha256) {
-        return jarChunks(sha256) > 0 || (upgraded && inUse(sha256));
+        return jarChunks(sha256) > 0 || inUse(sha256);
     }
 
     /** The newest entries before a revision, oldest first. */

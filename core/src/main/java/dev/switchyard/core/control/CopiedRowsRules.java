@@ -23,7 +23,7 @@ final class CopiedRowsRules {
     /** A patch with no recompute. */
     Outcome patch(Command.Patch patch, Change.Order order) {
         VersionRules versions = new VersionRules(state, actor);
-        boolean holds = order.held() != null && !versions.changesNothing(patch);
+        boolean holds = !versions.changesNothing(patch);
         Outcome patched = versions.patch(patch);
         if (holds) {
             holdCopiesOf(patch.version(), order);
@@ -37,7 +37,7 @@ final class CopiedRowsRules {
     }
 
     /** @param unfinished as {@link Change.Order#held} */
-    void holdCopiesOf(String base, @Nullable Map<String, Long> sealedS, @Nullable List<String> unfinished) {
+    void holdCopiesOf(String base, @Nullable Map<String, Long> sealedS, List<String> unfinished) {
         for (GuardTerms terms : recomputes().activeGuards(sealedS == null ? Map.of() : sealedS)) {
             LedgerOrder last = recomputes().lastOrder(terms.candidate());
             if (!terms.base().equals(base)
@@ -59,7 +59,7 @@ final class CopiedRowsRules {
             // A repair from this base begins again for all of its guards. One from another base cannot take these in.
             boolean ended = !held
                     && (sealedS.getOrDefault(terms.candidate(), 0L) > last.atS()
-                            || (unfinished != null && !unfinished.contains(terms.candidate())));
+                            || !unfinished.contains(terms.candidate()));
             Refusal.unless(
                     ended || base.equals(last.like()),
                     "%s's windows are taking %s's rows, and must then take %s's; try again once that is done"

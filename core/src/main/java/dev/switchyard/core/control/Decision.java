@@ -24,7 +24,7 @@ public record Decision(
         List<ControlState.Answer> answers,
         Map<String, Long> forgottenJars,
         long logTrimmedS,
-        boolean upgraded,
+
         Precedence precedence,
         List<String> unfenced)
         implements ControlEntry {

@@ -26,11 +26,6 @@ public final class LaterChanges {
         return hasMovedOn(rebuilt && (terms.ofBase() || trailHasPatch()));
     }
 
-    /** For a replay of that release's entries. It also counted a patch that was refused, or still loading. */
-    boolean asOfRelease04() {
-        return VersionRules.deployed(state.config, terms.candidate()).trial() != null || hasMovedOn(trailHasPatch());
-    }
-
     private boolean hasMovedOn(boolean rebuilt) {
         Build own = state.config.builds().get(terms.candidate());
         Build base = state.config.builds().get(terms.base());

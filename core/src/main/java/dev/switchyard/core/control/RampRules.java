@@ -82,7 +82,7 @@ public final class RampRules {
         return reply;
     }
 
-    Outcome start(Command.RampStart start, boolean guards, boolean byMember) {
+    Outcome start(Command.RampStart start) {
         Ramp ramp = state.config.ramp();
         if (ramp != null
                 && !ramp.undone()
@@ -96,7 +96,7 @@ public final class RampRules {
                 "another plan for " + start.version() + " is under way; end it with rollback or ramp set first");
         String base = state.config.base();
         BucketSet owned = state.timeline.routing().newest().buckets(Lane.owner(start.version()));
-        GuardTerms guard = guards ? terms(start, base, byMember) : null;
+        GuardTerms guard = terms(start, base);
         Epoch epoch = split(base, start.version(), owned, Map.of(start.version(), owned.complement()), guard);
         Map<String, Object> fields = epochFields(epoch);
         fields.put("steps", plan.steps());
@@ -124,31 +124,19 @@ public final class RampRules {
     }
 
     /** For a guard that begins with the next epoch. */
-    private @Nullable GuardTerms terms(Command.RampStart start, String base, boolean byMember) {
+    private @Nullable GuardTerms terms(Command.RampStart start, String base) {
         long number = state.timeline.routing().newestNumber() + 1;
         return start.allowDiff()
                 ? null
-                : new GuardTerms(
-                        number,
-                        start.version(),
-                        base,
-                        start.tolerancePercent(),
-                        start.expectDiff(),
-                        state.isUpgraded(),
-                        byMember);
+                : new GuardTerms(number, start.version(), base, start.tolerancePercent(), start.expectDiff());
     }
 
     void step(Change.Step change) {
         Ramp ramp = planned();
         Plan plan = Objects.requireNonNull(ramp.plan());
         Command.RampSet step = plan.nextStep();
-        Map<String, BucketSet> shadows =
-                plan.command().allowDiff() || change.guards() ? Map.of() : Map.of(ramp.from(), change.buckets());
-        // Release 0.3 gave an older plan its guard here. One whose guard was waived goes on without.
-        GuardTerms guard = change.guards() && ramp.guard() == 0
-                ? terms(plan.command(), ramp.from(), false)
-                : state.timeline.routing().newest().guard();
-        Epoch epoch = split(ramp.from(), ramp.candidate(), change.buckets(), shadows, guard);
+        GuardTerms guard = state.timeline.routing().newest().guard();
+        Epoch epoch = split(ramp.from(), ramp.candidate(), change.buckets(), Map.of(), guard);
         Plan stepped = plan.steppedAt(epoch.effectiveFromS(), state.settings);
         state.config = state.config.withRamp(new Ramp(
                 ramp.from(),
@@ -159,21 +147,6 @@ public final class RampRules {
                 ramp.reply(),
                 guard == null ? ramp.guard() : guard.number()));
         state.note(actor, "ramp_step", stepReply(step, epoch).message() + change.note(), epoch.number());
-    }
-
-    /** A plan that release 0.2 or earlier began has no guard. */
-    void guardOlderPlan() {
-        Ramp ramp = state.config.ramp();
-        Plan plan = state.config.livePlan();
-        GuardTerms guard =
-                ramp == null || plan == null || ramp.guard() != 0 ? null : terms(plan.command(), ramp.from(), false);
-        if (ramp != null && guard != null) {
-            Epoch newest = state.timeline.routing().newest();
-            Epoch epoch = add(newest.owners(), ramp.phase() == Phase.SHADOW ? newest.shadows() : Map.of(), guard);
-            state.config = state.config.withRamp(
-                    new Ramp(ramp.from(), ramp.step(), ramp.phase(), plan, null, ramp.reply(), guard.number()));
-            state.note(actor, "guard", ramp.candidate() + "'s windows are guarded from now on", epoch.number());
-        }
     }
 
     void finish() {

@@ -34,14 +34,13 @@ final class RecomputeRules {
         Scope scope = checkedScope(version, needsWholeLog ? null : like, order);
         Map<String, Long> sealedS = Objects.requireNonNull(order.sealedS());
         for (GuardTerms terms : recomputes().activeGuards(sealedS)) {
-            if (state.isUpgraded() && terms.base().equals(version) && !versions.changesNothing(patch)) {
+            if (terms.base().equals(version) && !versions.changesNothing(patch)) {
                 refuseGap(Scope.futureGap(state, terms, sealedS));
             }
         }
         Outcome patched = versions.patch(patch);
         copies().holdCopiesOf(version, order);
-        if (state.isUpgraded()
-                && scope.replayAfterS() == null
+        if (scope.replayAfterS() == null
                 && state.timeline.routing().newest().owners().containsKey(version)) {
             // The guard may end before the new build runs. This keeps the log for the windows that follow.
             scope = new Scope(scope.needed(), state.timeS(), null);
@@ -65,7 +64,7 @@ final class RecomputeRules {
         Outcome reply = ramps.rollback(reason);
         Build before = state.config.builds().get(version);
         Build build = versions.adopt(version, ramp.from());
-        if (order.held() != null && !build.equals(before)) {
+        if (!build.equals(before)) {
             copies().holdCopiesOf(version, order);
         }
         hold(version, build.id(), ramp.from(), scope, 0);
@@ -79,25 +78,19 @@ final class RecomputeRules {
             new RampRules(state, actor).rollback(repair.reason());
         } else {
             state.note(actor, "repair", repair.reason(), null);
-            if (state.isUpgraded() && (keepsBuild(repair) || recomputes().hasCopiesOfOlderBuild(terms, state.config))) {
+            if (repair.keepsBuild() || recomputes().hasCopiesOfOlderBuild(terms, state.config)) {
                 copies().repair(terms, repair.sealedS(), state.logKeptAfterS());
                 return;
             }
         }
         Build before = state.config.builds().get(terms.candidate());
         Build build = new VersionRules(state, actor).adopt(terms.candidate(), terms.base());
-        if (repair.holdsCopies() && !build.equals(before)) {
+        if (!build.equals(before)) {
             // The leader has waited for each recompute that is in the way.
             copies().holdCopiesOf(terms.candidate(), repair.sealedS(), List.of());
         }
         Scope scope = scope(terms.candidate(), terms.base(), repair.sealedS(), state.logKeptAfterS());
         hold(terms.candidate(), build.id(), terms.base(), scope, 0);
-    }
-
-    private boolean keepsBuild(Change.Repair repair) {
-        return repair.keepsBuild() != null
-                ? repair.keepsBuild()
-                : new LaterChanges(state, repair.guard()).asOfRelease04();
     }
 
     /** From now on the ledger takes commits only from this build of the version, or a later one. */
@@ -121,7 +114,7 @@ final class RecomputeRules {
             return;
         }
         LedgerOrder order = withReach(hold, replace).replacement(state.timeS(), replace.sealedS());
-        long epoch = give(replace.logAfterS() == null ? order : order.sparingBackfills());
+        long epoch = give(order.sparingBackfills());
         String detail = hold.repairsOnly()
                 ? "%s's windows of the earlier ramp now have %s's rows".formatted(hold.version(), hold.like())
                 : "%s's unsealed windows now have the rows of build %s".formatted(hold.version(), hold.build());
@@ -130,7 +123,7 @@ final class RecomputeRules {
 
     /** A hold of a release up to 0.3 has no reach, and without one its windows' backfills would stay as they are. */
     private LedgerOrder withReach(LedgerOrder hold, Change.Replace replace) {
-        if (hold.reach() != null || replace.logAfterS() == null) {
+        if (hold.reach() != null) {
             return hold;
         }
         Scope all = Scope.of(
@@ -146,8 +139,7 @@ final class RecomputeRules {
     /** Only now is it certain which windows are held, and so how much log their guards have kept. */
     private boolean beginsAgain(LedgerOrder hold, Change.Replace replace) {
         Map<String, Long> sealedS = replace.sealedS();
-        boolean knowsLog = replace.logAfterS() != null;
-        long keptS = Math.min(state.logKeptAfterS(), Objects.requireNonNullElse(replace.logAfterS(), Long.MAX_VALUE));
+        long keptS = Math.min(state.logKeptAfterS(), replace.logAfterS());
         if (hold.repairsOnly()) {
             for (GuardTerms terms : recomputes().guards()) {
                 if (hold.follows(terms) && recomputes().hasCopiesOfOlderBuild(terms, state.config)) {
@@ -155,25 +147,23 @@ final class RecomputeRules {
                     return true;
                 }
             }
-            return knowsLog && copies().widen(hold, sealedS, keptS);
+            return copies().widen(hold, sealedS, keptS);
         }
         boolean lostItsModel = hasLostItsModel(hold);
         if (lostItsModel) {
             Scope scope = scope(hold.version(), null, sealedS, keptS);
-            Scope required = knowsLog
-                    ? Scope.of(
-                            state,
-                            hold.version(),
-                            sealedS,
-                            keptS,
-                            window -> recomputes().follows(hold, window))
-                    : scope;
+            Scope required = Scope.of(
+                    state,
+                    hold.version(),
+                    sealedS,
+                    keptS,
+                    window -> recomputes().follows(hold, window));
             if (scope.needed() && required.gap() == null) {
                 hold(hold.version(), hold.build(), null, scope, 0);
                 return true;
             }
         }
-        if (hold.reach() != null && ((knowsLog && !lostItsModel) || hold.replayAfterS() == null)) {
+        if (hold.reach() != null && (!lostItsModel || hold.replayAfterS() == null)) {
             // Unguarded windows may also have opened since, under the old build.
             Scope scope = scope(hold.version(), hold.like(), sealedS, keptS);
             if (scope.startsBefore(hold)) {
@@ -237,7 +227,7 @@ final class RecomputeRules {
     /** The epoch of the version's unfinished recompute; 0 if it has none. */
     private long supersedes(String version, Change.Order order) {
         Epoch last = recomputes().lastOrders().get(version);
-        return state.isUpgraded() && last != null && isUnfinished(version, order) ? last.number() : 0;
+        return last != null && isUnfinished(version, order) ? last.number() : 0;
     }
 
     private boolean isUnfinished(String version, Change.Order order) {
@@ -249,9 +239,6 @@ final class RecomputeRules {
 
     /** A guard's base whose code the patch gives, whatever the command calls it, or else the version that it names. */
     private @Nullable String modelOf(Command.Patch patch, Change.Order order) {
-        if (!state.isUpgraded()) {
-            return patch.like();
-        }
         Build build =
                 new VersionRules(state, actor).patched(VersionRules.deployed(state.config, patch.version()), patch);
         return recomputes().activeGuards(Objects.requireNonNullElse(order.sealedS(), Map.of())).stream()
@@ -274,7 +261,7 @@ final class RecomputeRules {
                 .anyMatch(terms -> terms.candidate().equals(version));
         GuardTerms planned = state.timeline.routing().newest().guard();
         // A plan in shadow has a guard, though no window of it yet.
-        guarded |= state.isUpgraded() && planned != null && planned.candidate().equals(version);
+        guarded |= planned != null && planned.candidate().equals(version);
         if (held) {
             giveUp(version, "waived");
         }
@@ -298,7 +285,8 @@ final class RecomputeRules {
         LedgerOrder last = recomputes().lastOrder(version);
         return last != null
                 && last.build().equals(newest.id())
-                && (!state.isUpgraded() || (last.reach() != null && last.reach().whole()));
+                && last.reach() != null
+                && last.reach().whole();
     }
 
     private Scope checkedScope(String version, @Nullable String like, Change.Order order) {
@@ -309,11 +297,9 @@ final class RecomputeRules {
         }
         Scope scope = scope(version, like, sealedS, state.logKeptAfterS());
         refuseGap(scope.gap());
-        if (state.isUpgraded()) {
-            // Such a guard has not kept the candidate's backfills right, and only the log can restate them.
-            refuseGap(Scope.of(state, version, sealedS, state.logKeptAfterS(), this::mayDiffer)
-                    .gap());
-        }
+        // Such a guard has not kept the candidate's backfills right, and only the log can restate them.
+        refuseGap(Scope.of(state, version, sealedS, state.logKeptAfterS(), this::mayDiffer)
+                .gap());
         return scope;
     }
 
@@ -346,12 +332,10 @@ final class RecomputeRules {
         if (!scope.needed()) {
             return;
         }
-        if (like != null && state.isUpgraded()) {
+        if (like != null) {
             fence(like, VersionRules.deployed(state.config, like).build().id());
         }
-        LedgerOrder.Reach reach = state.isUpgraded()
-                ? new LedgerOrder.Reach(likeSinceS(like), 0, scope.gap() == null, supersedes, null)
-                : null;
+        LedgerOrder.Reach reach = new LedgerOrder.Reach(likeSinceS(like), 0, scope.gap() == null, supersedes, null);
         long epoch = give(LedgerOrder.hold(version, state.timeS(), build, like, scope.replayAfterS(), reach));
         String gap =
                 scope.gap() == null ? "" : "; unguarded ones stay as they are unless the log has them: " + scope.gap();

@@ -7,7 +7,7 @@ import java.util.Map;
 
 /**
  * Hands each {@link Change} to its rule. The leader runs them on a draft of the state and logs the difference, so a rule may
- * change from one release to the next. Only an {@link OldRequest} is still replayed through them.
+ * change from one release to the next.
  */
 final class Rules {
     private static final long UNUSED_JAR_S = 3600;
@@ -60,13 +60,7 @@ final class Rules {
     }
 
     private void follow(Change change) {
-        if (change instanceof Change.Tick tick) {
-            state.timeline = state.timeline.withTick(tick.timeS());
-            unusedJars().forEach(state.jars::remove);
-        } else if (change instanceof Change.Upgrade && !state.upgraded) {
-            state.upgraded = true;
-            new UpgradeRules(state, "(cluster)").upgrade();
-        } else if (change instanceof Change.FitRemember fit) {
+        if (change instanceof Change.FitRemember fit) {
             new ClusterRules(state, "(cluster)").fitRemember(fit.keepableS());
         } else if (change instanceof Change.Order order) {
             obey(order);
@@ -104,7 +98,7 @@ final class Rules {
         if (order.revision() != state.config.revision() || state.answers.containsKey(request.id())) {
             return;
         }
-        if (state.upgraded && isRevoked(request.actor())) {
+        if (isRevoked(request.actor())) {
             state.remember(request.id(), Outcome.refused("the token " + request.actor() + " has been revoked"));
             return;
         }
@@ -122,11 +116,8 @@ final class Rules {
         }
         state.remember(request.id(), outcome);
         // One that finds nothing to stop must hold too, against a first step that is still on its way.
-        boolean holds = outcome.succeeded()
-                || (order.refusalHolds()
-                        ? Precedence.stopsRamp(request.command())
-                        : request.command() instanceof Command.Rollback && state.config.ramp() == null);
-        if (state.upgraded && Precedence.subject(request.command()) != null && holds) {
+        boolean holds = outcome.succeeded() || Precedence.stopsRamp(request.command());
+        if (Precedence.subject(request.command()) != null && holds) {
             state.config = state.config.revision() == order.revision() ? state.config.revised() : state.config;
             state.precedence = state.precedence.after(request.command(), state.config.revision());
         }
@@ -156,7 +147,7 @@ final class Rules {
         } else if (command instanceof Command.RampSet set) {
             return ramps.set(set, order.buckets(), order.objection());
         } else if (command instanceof Command.RampStart start) {
-            return ramps.start(start, order.guards(), order.byMember());
+            return ramps.start(start);
         } else if (command instanceof Command.Pause) {
             return ramps.pause();
         } else if (command instanceof Command.Resume) {

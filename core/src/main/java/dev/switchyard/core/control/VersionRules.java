@@ -127,7 +127,7 @@ final class VersionRules {
     void usedLate(Change.LateUse use) {
         Build present = state.config.builds().get(use.version());
         boolean isPresent = present != null && present.id().equals(use.build());
-        if (state.config.lateUses().containsKey(use.build()) || !(isPresent || use.tellsLedger())) {
+        if (state.config.lateUses().containsKey(use.build())) {
             return;
         }
         String windows = "%s's windows until %s may lack additions, as may older ones that it backfilled or restated"
@@ -138,13 +138,11 @@ final class VersionRules {
         state.note(
                 actor,
                 "late_use",
-                windows + ", since build " + use.build() + " added after process had returned",
+                windows + ", since build " + use.build() + " kept state, or added after process had returned",
                 null);
-        if (use.tellsLedger()) {
-            long fencedS = isPresent && state.unfenced().contains(use.version()) ? state.timeS() : fencedAtS(use);
-            long sinceS = Math.max(0, fencedS - MOST_UNFENCED_S);
-            new RecomputeRules(state, actor).give(LedgerOrder.doubt(use.version(), state.timeS(), use.build(), sinceS));
-        }
+        long fencedS = isPresent && state.unfenced().contains(use.version()) ? state.timeS() : fencedAtS(use);
+        long sinceS = Math.max(0, fencedS - MOST_UNFENCED_S);
+        new RecomputeRules(state, actor).give(LedgerOrder.doubt(use.version(), state.timeS(), use.build(), sinceS));
     }
 
     /** The last fence that is no later than the build's own. A version's first build has none, and gets 0. */
@@ -162,8 +160,7 @@ final class VersionRules {
         if (!state.config.keptBuilds().containsKey(id)) {
             JobVersion version = state.config.version(name);
             // Release 0.3 recorded only the version, whose build is certain only if it has had no other.
-            boolean isOnlyBuild =
-                    id.equals(Build.unrecordedId(name)) && !new UpgradeRules(state, actor).mayBePatched(name);
+            boolean isOnlyBuild = id.equals(Build.unrecordedId(name)) && !mayBePatched(name);
             if (version == null || !(version.build().id().equals(id) || isOnlyBuild)) {
                 throw Refusal.because("a patch has replaced " + id + "; run it again");
             }
@@ -172,6 +169,13 @@ final class VersionRules {
             state.config = state.config.withKept(id, version.build());
         }
         return Outcome.done(id + " is kept", Map.of("version", name, "build", id));
+    }
+
+    /** Release 0.3 left no other trace of a patch than this line, which a refused one has too. */
+    private boolean mayBePatched(String version) {
+        return state.trail.stream()
+                .anyMatch(entry ->
+                        entry.action().equals("patch") && entry.detail().startsWith(version + " "));
     }
 
     Outcome retire(String name, @Nullable String objection) {
@@ -185,9 +189,7 @@ final class VersionRules {
             Refusal.unless(
                     ramp == null || !ramp.unfinished() || !ramp.candidate().equals(name),
                     name + " is the candidate of a ramp; first run: switchyard rollback");
-            Refusal.unless(
-                    !state.isUpgraded() || !name.equals(state.config.base()),
-                    name + " is the base of a ramp; first take that to 100");
+            Refusal.unless(!name.equals(state.config.base()), name + " is the base of a ramp; first take that to 100");
             Refusal.ifAny(objection);
             if (ramp != null && ramp.livePlan() != null && ramp.from().equals(name)) {
                 new RampRules(state, actor).finish();

@@ -1,5 +1,6 @@
 package dev.switchyard.server.control;
 
+import dev.switchyard.conversion.control.OlderControl;
 import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.clock.ClusterClock;
@@ -15,6 +16,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs {@link ControlState} on a replica's log, and a {@link ControlLeaderHost} while the replica leads. Its monitor guards both. */
@@ -23,6 +27,7 @@ final class ControlReplica implements ReplicatedMachine {
     private static final String STATE_FILE = "control.state";
     private static final int TRIM_AFTER_ENTRIES = 1024;
     private static final long TRIM_AFTER_BYTES = 16 * 1024 * 1024;
+    private static final Executor IN_A_MOMENT = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
     private final Charter charter;
     private final Replica replica;
@@ -33,6 +38,10 @@ final class ControlReplica implements ReplicatedMachine {
     private volatile @Nullable ControlLeaderHost term;
     private long trimmedIndex;
     private long untrimmedBytes;
+    private boolean leads;
+
+    /** Stands in for the state until the log has an entry of this release. There is no term meanwhile. */
+    private @Nullable OlderControl older;
 
     ControlReplica(Charter charter, Replica replica, LedgerClient ledger, ChunkShelf shelf) {
         this.charter = charter;
@@ -56,21 +65,42 @@ final class ControlReplica implements ReplicatedMachine {
     public synchronized void restore(@Nullable Path snapshot, long index) throws IOException {
         leading(false);
         shelf.keepOnly(Set.of());
-        if (snapshot == null) {
-            state = ControlState.founding(charter);
-        } else {
-            state = ControlState.restore(
-                    charter.settings(), Bytes.of(Files.readAllBytes(snapshot.resolve(STATE_FILE))));
+        Bytes stored = null;
+        if (snapshot != null) {
+            stored = Bytes.of(Files.readAllBytes(snapshot.resolve(STATE_FILE)));
             shelf.loadFrom(snapshot);
         }
-        if (state.timeline().timeS() > 0) {
-            clock.sawTick(state.timeline().timeS(), Loops.nowMs());
+        older = OlderControl.from(charter, stored);
+        if (older == null) {
+            beginWith(
+                    stored == null ? ControlState.founding(charter) : ControlState.restore(charter.settings(), stored));
         }
         trimmedIndex = index;
     }
 
+    private void beginWith(ControlState first) {
+        state = first;
+        if (state.timeS() > 0) {
+            clock.sawTick(state.timeS(), Loops.nowMs());
+        }
+    }
+
     @Override
     public synchronized void apply(long index, Bytes entry) {
+        if (older == null) {
+            replay(index, entry);
+        } else if (OlderControl.wrote(entry)) {
+            older.replay(entry, (chunk, bytes) -> onDisk(() -> shelf.put(chunk, bytes)));
+        } else {
+            beginWith(older.convert());
+            older = null;
+            replay(index, entry);
+            trim(index);
+            leading(leads);
+        }
+    }
+
+    private void replay(long index, Bytes entry) {
         Decoder in = new Decoder(entry);
         ControlEntry read = ControlEntry.read(in);
         if (read instanceof ControlEntry.JarChunk chunk) {
@@ -86,10 +116,14 @@ final class ControlReplica implements ReplicatedMachine {
         }
         untrimmedBytes += entry.length();
         if (index - trimmedIndex >= TRIM_AFTER_ENTRIES || untrimmedBytes >= TRIM_AFTER_BYTES) {
-            trimmedIndex = index;
-            untrimmedBytes = 0;
-            var unused = replica.trim(index, this::writeSnapshot);
+            trim(index);
         }
+    }
+
+    private void trim(long index) {
+        trimmedIndex = index;
+        untrimmedBytes = 0;
+        var unused = replica.trim(index, this::writeSnapshot);
     }
 
     @Override
@@ -98,7 +132,24 @@ final class ControlReplica implements ReplicatedMachine {
         if (ended != null) {
             ended.close();
         }
-        term = leading ? new ControlLeaderHost(this, charter, state, clock, replica, ledger, shelf) : null;
+        leads = leading;
+        term = leading && older == null
+                ? new ControlLeaderHost(this, charter, state, clock, replica, ledger, shelf)
+                : null;
+        endOlderLog();
+    }
+
+    /** Only an entry after them shows every replica where the older ones end. */
+    private synchronized void endOlderLog() {
+        if (leads && older != null) {
+            var unused = replica.append(new ControlEntry.Barrier(0).encode())
+                    .exceptionallyAsync(
+                            failure -> {
+                                endOlderLog();
+                                return null;
+                            },
+                            IN_A_MOMENT);
+        }
     }
 
     @Override

@@ -171,7 +171,7 @@ final class LedgerMachine implements Salvageable {
                     sealed,
                     space,
                     problem -> LOG.error("The ledger {}", problem));
-            if (node.charter.format() >= Charter.FIRST_FORMAT_WITH_OWN_POSITIONS) {
+            if (!node.charter.predatesClusterVersions()) {
                 state.useOwnPositions();
             }
             state.limitMemory(node.memory.shareBytes());

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Outcome;
@@ -158,9 +159,9 @@ class ControlPlaneTest {
     void aWipedFounderLearnsItsGroupsAndTokensFromAPeerEvenIfToldToFound() throws Exception {
         ControlState state = ControlState.founding(charter("a"));
         state.apply(new Change.Joined(FOUNDERS));
-        state.apply(new Change.Tick(1_800_000_000));
+        state.replay(new ControlEntry.Tick(1_800_000_000));
         Command create = new Command.CreateToken("reader", Tokens.hash("second"), Grant.Role.READ, null);
-        state.apply(new Change.Order(new Request("r", "ana", create), 0, null, null, null, true, false, true, null));
+        state.apply(new Change.Order(new Request("r", "ana", create), 0, null, null, null, false, List.of()));
         peersKnow = new View(state.config(), state.roster(), state.timeline());
         try (ControlPlane plane = start("a", true)) {
             assertThat(List.of(rejoined.take(), rejoined.take(), rejoined.take()))

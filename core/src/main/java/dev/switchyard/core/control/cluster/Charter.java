@@ -29,18 +29,20 @@ public record Charter(
     /** The newest that this release reads. */
     public static final int FORMAT = 4;
 
-    /** The feeds of a cluster with an older one count from 0, and replaying its ledger must not renumber them. */
-    public static final int FIRST_FORMAT_WITH_OWN_POSITIONS = 4;
-
-    private static final int FIRST_FORMAT_THAT_BEGINS_CLOSED = 4;
+    private static final int LAST_FORMAT_BEFORE_CLUSTER_VERSIONS = 3;
 
     public Charter {
         firstJob = Objects.requireNonNullElse(firstJob, FirstJob.STOCK);
     }
 
+    /** Whether release 0.4 or an earlier one made it. What it founds must stay what it founded then. */
+    public boolean predatesClusterVersions() {
+        return format <= LAST_FORMAT_BEFORE_CLUSTER_VERSIONS;
+    }
+
     /** Until a restore has brought the old cluster's identities, a resend with a new time would count again. */
     public boolean beginsClosed() {
-        return awaitsRestore && format >= FIRST_FORMAT_THAT_BEGINS_CLOSED;
+        return awaitsRestore && !predatesClusterVersions();
     }
 
     /** Of a cluster with no past, and the stock job. */

@@ -70,7 +70,7 @@ final class BuildWatch {
     List<Change.LateUse> lateUses(Heartbeat beat) {
         return beat.lateUses().entrySet().stream()
                 .filter(use -> !state.config.lateUses().containsKey(use.getKey()))
-                .map(use -> new Change.LateUse(Build.versionOf(use.getKey()), use.getKey(), use.getValue(), true))
+                .map(use -> new Change.LateUse(Build.versionOf(use.getKey()), use.getKey(), use.getValue()))
                 .toList();
     }
 

@@ -108,7 +108,7 @@ final class CommandDesk {
 
     private void submit(Open command) {
         // Before the first tick there is no next boundary for an epoch to start at.
-        command.inLog = state.timeS() > 0 && state.isUpgraded();
+        command.inLog = state.timeS() > 0;
         if (command.inLog) {
             propose.accept(command.request);
         }

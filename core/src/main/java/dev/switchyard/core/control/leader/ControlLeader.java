@@ -111,11 +111,6 @@ public final class ControlLeader {
     /** Does whatever is due, and returns the time by which it must be called again. */
     public long poll(long nowMs) {
         this.nowMs = nowMs;
-        if (!state.isUpgraded() && nowMs >= lookAtMs) {
-            // Before the next tick, which opens windows that an older plan must be guarded in.
-            propose(new Change.Upgrade());
-            lookAtMs = nowMs + LOOK_EVERY_MS;
-        }
         long nextTickMs = tick();
         if (nowMs >= lookAtMs) {
             lookAtMs = nowMs + LOOK_EVERY_MS;
@@ -278,8 +273,8 @@ public final class ControlLeader {
     }
 
     private long tick() {
-        if (!decider.catchUp() && (state.timeS() == 0 || !state.isUpgraded())) {
-            // The first tick may be any time at all, so the log must hold no earlier one. No tick may pass the upgrade.
+        if (!decider.catchUp() && state.timeS() == 0) {
+            // The first tick may be any time at all, so the log must hold no earlier one.
             return Long.MAX_VALUE;
         }
         Roster roster = state.roster;
@@ -403,8 +398,7 @@ public final class ControlLeader {
         boolean recomputing = seen != null && held != null && isRecomputing(held);
         List<String> allHeld = new Recomputes(state.timeline, state.settings)
                 .lastOrders().keySet().stream().filter(this::isRecomputing).toList();
-        return new Change.Order(
-                request, state.config.revision(), buckets, objection, sealedS, true, recomputing, true, allHeld);
+        return new Change.Order(request, state.config.revision(), buckets, objection, sealedS, recomputing, allHeld);
     }
 
     private @Nullable String rebuiltBy(Command command) {

@@ -81,7 +81,7 @@ final class PlanDriver {
                         .formatted(
                                 trials.size(),
                                 trials.stream().mapToLong(Comparison::rows).sum());
-        return Optional.of(new Change.Step(revision, buckets, note, true));
+        return Optional.of(new Change.Step(revision, buckets, note));
     }
 
     private boolean due(Ramp ramp, Plan plan, List<Comparison> trials) {

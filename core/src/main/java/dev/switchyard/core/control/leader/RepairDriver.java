@@ -77,7 +77,6 @@ final class RepairDriver {
                 terms,
                 reason,
                 ledger.sealing().sealedOf(terms.candidate()),
-                true,
                 new LaterChanges(state, terms).hasMovedOn());
     }
 

@@ -88,8 +88,8 @@ class DecisionsTest {
     @Test
     void ofTwoDecisionsInOneStateOnlyTheFirstCounts() {
         Bytes first = decisionOn(STEP);
-        Decision second = rig.state.decide(
-                ((Decision) read(first)).basis(), List.of(new Change.LateUse("v1", "v1-b0", "late", true)));
+        Decision second =
+                rig.state.decide(((Decision) read(first)).basis(), List.of(new Change.LateUse("v1", "v1-b0", "late")));
         rig.state.replay(read(first));
         rig.state.replay(second);
         assertThat(rig.buckets("v2").size()).isEqualTo(2048);
@@ -99,8 +99,10 @@ class DecisionsTest {
     @Test
     void aRuleThatChangesWhatNoDecisionCarriesFailsAndTheLeaderGoesOn() {
         long beforeS = rig.state.timeS();
-        rig.leader.propose(new Change.Tick(beforeS + 100));
-        rig.commit();
+        rig.state.replay(rig.state.decide(
+                new Decision.Basis(rig.state.decisions(), beforeS, List.of()),
+                List.of(new Change.ForgetJars()),
+                (draft, change) -> draft.timeline = draft.timeline.withTick(beforeS + 100)));
         assertThat(rig.state.timeS()).isEqualTo(beforeS);
         assertThat(rig.state.trail(Long.MAX_VALUE, 1).get(0).action()).isEqualTo(ControlState.VOID);
         rig.done(STEP);

@@ -75,7 +75,7 @@ class PlanTest {
             Rig own = new Rig().deployed("v2");
             own.done(PLAN);
             own.runUntil(() -> own.ramp().percent() == 1);
-            Change.Step stale = new Change.Step(own.state.config().revision(), BucketSet.ALL, "", true);
+            Change.Step stale = new Change.Step(own.state.config().revision(), BucketSet.ALL, "");
             own.done(stop);
             long epoch = own.status().epoch();
             own.state.apply(stale);

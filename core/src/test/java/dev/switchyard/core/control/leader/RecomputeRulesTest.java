@@ -122,7 +122,7 @@ class RecomputeRulesTest {
         rig.runUntil(() -> rig.ramp().percent() == 50);
         GuardTerms guard = known().guards().get(0);
         Map<String, Long> sealedS = Map.of("v1", rig.state.timeS(), "v2", rig.state.timeS());
-        rig.state.apply(new Change.Repair(rig.state.config().revision(), guard, "it differs", sealedS, true, false));
+        rig.state.apply(new Change.Repair(rig.state.config().revision(), guard, "it differs", sealedS, false));
         rig.run(2);
 
         assertThat(known().lastOrder("v2").reach().sparesBackfills()).isTrue();
@@ -188,7 +188,6 @@ class RecomputeRulesTest {
                 guard,
                 "it differs",
                 sealedS,
-                true,
                 new LaterChanges(rig.state, guard).hasMovedOn()));
         assertThat(known().hold("v2").repairsOnly()).isTrue();
     }
@@ -289,7 +288,10 @@ class RecomputeRulesTest {
         assertThat(rig.ramp().phase()).isEqualTo(Phase.ROLLED_BACK);
         assertThat(rig.state.config().builds().get("v1").settings()).isEmpty();
 
-        rig.state.apply(new Change.Replace(rig.state.config().revision(), "v2", Map.of(), null));
+        // The first one only makes the repair begin again, from more of the log.
+        for (int i = 0; i < 2; i++) {
+            rig.state.apply(new Change.Replace(rig.state.config().revision(), "v2", Map.of(), 0));
+        }
         assertThat(known().hold("v2")).isNull();
         rig.runUntil(() -> known().lastOrder("v1") != null);
         assertThat(rig.state.config().builds().get("v1").settings()).containsEntry("scale", "5");
@@ -306,9 +308,8 @@ class RecomputeRulesTest {
         rig.done(new Command.Patch("v3", null, Map.of("scale", "10"), null));
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aRepairBeginsAgainFromItsGuardsLogOnceAndNotForAnOlderEntry(boolean older) {
+    @Test
+    void aRepairBeginsAgainFromItsGuardsLogOnce() {
         rig.done(new Command.SetRetention(0L, Map.of()));
         rampAndRollBack();
         rig.done(new Command.Patch("v2", null, Map.of("scale", "10"), null));
@@ -316,12 +317,9 @@ class RecomputeRulesTest {
         GuardTerms guard = known().guards().get(0);
         beginRepair(guard);
 
-        if (older) {
-            rig.state.apply(new Change.Replace(rig.state.config().revision(), "v2", Map.of(), null));
-        }
         rig.runUntil(() -> known().hold("v2") == null);
 
-        assertThat(known().lastOrder("v2").replayAfterS() == null).isEqualTo(older);
+        assertThat(known().lastOrder("v2").replayAfterS()).isNotNull();
         repair(guard);
         assertThat(known().lastOrder("v2").replayAfterS()).isNull();
     }

@@ -1,7 +1,17 @@
-package dev.switchyard.core.control;
+package dev.switchyard.conversion.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.Config;
+import dev.switchyard.core.control.ControlEntry;
+import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.LaterChanges;
+import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.control.Request;
+import dev.switchyard.core.control.TrailEntry;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.FirstJob;
 import dev.switchyard.core.control.cluster.Member;
@@ -12,7 +22,10 @@ import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Settings;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -28,34 +41,77 @@ class OlderEntriesTest {
     private static final FirstJob JOB = FirstJob.of(new byte[] {'P', 'K'}, Map.of());
     private static final Command PLAN = Command.RampStart.of("v2", List.of(99.995, 100.0), 600, false);
 
-    private final ControlState state = ControlState.founding(new Charter(
-            Charter.FORMAT,
-            "c",
-            "s",
-            1,
-            2,
-            "",
-            SETTINGS,
-            Retention.defaults(SETTINGS),
-            false,
-            Stream.of("a", "b", "c")
-                    .map(name -> new Member(name, name, 7400, null))
-                    .toList(),
-            false,
-            JOB));
+    private OlderControl older = OlderControl.from(
+            new Charter(
+                    3,
+                    "c",
+                    "s",
+                    1,
+                    2,
+                    "",
+                    SETTINGS,
+                    Retention.defaults(SETTINGS),
+                    false,
+                    Stream.of("a", "b", "c")
+                            .map(name -> new Member(name, name, 7400, null))
+                            .toList(),
+                    false,
+                    JOB),
+            null);
+    private ControlState state;
     private int requests;
 
     @BeforeEach
     void deploy() {
-        state.apply(new Change.Tick(START_S));
+        tick(START_S);
         order(new Command.Deploy("v2", null, Map.of()), true);
-        state.apply(new Change.Loaded("v2", "v2-b1", null));
+        old("loaded", Map.of("version", "v2", "build", "v2-b1"));
     }
 
     private Outcome order(Command command, boolean guards) {
         Request request = new Request("r" + ++requests, "ana", command);
-        state.apply(new Change.Order(request, revision(), BucketSet.ALL, null, Map.of(), guards, false, false, null));
+        if (older == null) {
+            state.apply(new Change.Order(request, revision(), BucketSet.ALL, null, Map.of(), false, List.of()));
+        } else {
+            old(
+                    "order",
+                    Map.of(
+                            "request",
+                            request,
+                            "revision",
+                            revision(),
+                            "buckets",
+                            BucketSet.ALL,
+                            "sealed_s",
+                            Map.of(),
+                            "guards",
+                            guards));
+        }
         return state.answer(request.id());
+    }
+
+    private void old(String kind, Map<String, Object> fields) {
+        Map<String, Object> json = new HashMap<>(fields);
+        json.put("change", kind);
+        older.replay(new Encoder().putByte(1).putJson(json).bytes(), (chunk, bytes) -> {});
+        state = older.inTodaysTypes();
+    }
+
+    private void oldStep(boolean guards) {
+        old("step", Map.of("revision", revision(), "buckets", BucketSet.ALL, "note", "", "guards", guards));
+    }
+
+    private void tick(long timeS) {
+        if (older == null) {
+            state.replay(new ControlEntry.Tick(timeS));
+        } else {
+            old("tick", Map.of("time_s", timeS));
+        }
+    }
+
+    private void convert() {
+        state = older.convert();
+        older = null;
     }
 
     private long revision() {
@@ -72,8 +128,17 @@ class OlderEntriesTest {
     }
 
     @Test
+    void anEntryThatNoReleaseWroteIsNamedAndChangesNothing() {
+        assertThatThrownBy(() -> old("teleport", Map.of()))
+                .isInstanceOf(MalformedException.class)
+                .hasMessageContaining("teleport");
+        assertThat(older.inTodaysTypes().snapshot().copy())
+                .isEqualTo(state.snapshot().copy());
+    }
+
+    @Test
     void anOlderRefusedPauseLeavesTheRevisionThatTheNextEntryNames() {
-        state.apply(new Change.Upgrade());
+        old("upgrade", Map.of());
         long before = revision();
 
         assertThat(order(new Command.Pause(), true).succeeded()).isFalse();
@@ -84,11 +149,12 @@ class OlderEntriesTest {
     @Test
     void theGuardRepairsWhileTheFoundingJarIsUploadedAgain() {
         order(PLAN, true);
-        state.apply(new Change.Step(revision(), BucketSet.ALL, "", true));
+        oldStep(true);
         GuardTerms guard = newest().guard();
-        state.replay(new ControlEntry.JarChunk(JOB.jarSha256(), 0, 2));
+        old("jar_chunk", Map.of("sha256", JOB.jarSha256(), "index", 0, "count", 2));
 
-        state.apply(new Change.Repair(revision(), guard, "it differs", Map.of(), false, null));
+        convert();
+        state.apply(new Change.Repair(revision(), guard, "it differs", Map.of(), false));
 
         assertThat(state.config().ramp().phase()).isEqualTo(Phase.ROLLED_BACK);
         assertThat(state.config().builds().get("v2").jarSha256()).isEqualTo(JOB.jarSha256());
@@ -97,10 +163,10 @@ class OlderEntriesTest {
     @Test
     void aHalfDoneUploadOfARunningJarRefusesAPatchOnlyWhereItAlreadyHas() {
         Command patch = new Command.Patch("v1", null, Map.of("a", "b"), null);
-        state.replay(new ControlEntry.JarChunk(JOB.jarSha256(), 0, 2));
+        old("jar_chunk", Map.of("sha256", JOB.jarSha256(), "index", 0, "count", 2));
         assertThat(order(patch, true).succeeded()).isFalse();
 
-        state.apply(new Change.Upgrade());
+        convert();
         assertThat(order(patch, true).succeeded()).isTrue();
     }
 
@@ -110,14 +176,15 @@ class OlderEntriesTest {
         order(PLAN, true);
         Config before = state.config();
 
-        state.apply(new Change.Abort(revision(), "it fails"));
-        state.apply(new Change.Abort(revision(), "it fails"));
+        old("abort", Map.of("revision", revision(), "reason", "it fails"));
+        old("abort", Map.of("revision", revision(), "reason", "it fails"));
+
         assertThat(state.config()).isEqualTo(before);
         assertThat(state.trail(Long.MAX_VALUE, 2))
                 .extracting(TrailEntry::action)
                 .containsExactly("ramp_start", "void");
 
-        state.apply(new Change.Upgrade());
+        convert();
         state.apply(new Change.Abort(revision(), "it fails"));
         assertThat(newest().owners()).containsOnlyKeys("v1");
         assertThat(state.config().builds()).containsKey("v1");
@@ -125,7 +192,7 @@ class OlderEntriesTest {
 
     @Test
     void theBaseOfAnUnfinishedRampNoLongerRetires() {
-        state.apply(new Change.Upgrade());
+        convert();
         assertThat(retireTheBase().message()).contains("the base of a ramp");
     }
 
@@ -135,15 +202,16 @@ class OlderEntriesTest {
                 .reply()
                 .path("build")
                 .asText();
-        state.apply(new Change.Loaded("v2", build, null));
+        old("loaded", Map.of("version", "v2", "build", build));
         order(PLAN, true);
-        state.apply(new Change.Step(revision(), BucketSet.ALL, "", true));
+        oldStep(true);
         GuardTerms guard = newest().guard();
         order(new Command.Rollback(), true);
-        state.apply(new Change.Upgrade());
+        convert();
         state.apply(new Change.Fence("v2", build));
 
-        state.apply(new Change.Repair(revision(), guard, "it differs", Map.of(), false, null));
+        state.apply(new Change.Repair(
+                revision(), guard, "it differs", Map.of(), new LaterChanges(state, guard).hasMovedOn()));
 
         assertThat(state.config().builds().get("v2").settings()).isEmpty();
     }
@@ -154,11 +222,11 @@ class OlderEntriesTest {
                 .reply()
                 .path("build")
                 .asText();
-        state.apply(new Change.Loaded("v1", build, null));
+        old("loaded", Map.of("version", "v1", "build", build));
         order(PLAN, true);
-        state.apply(new Change.Step(revision(), BucketSet.ALL, "", true));
-        state.apply(new Change.Tick(START_S + 25));
-        state.apply(new Change.Upgrade());
+        oldStep(true);
+        tick(START_S + 25);
+        convert();
         state.apply(new Change.Fence("v1", build));
 
         assertThat(order(new Command.Rollback(true), true).succeeded()).isTrue();
@@ -169,19 +237,23 @@ class OlderEntriesTest {
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
-    void aRecomputeFromBeforeTheUpgradeReachesItsBackfillsUnlessAnOlderEntryEndedIt(boolean older) {
-        state.apply(new Change.Tick(START_S + 5));
+    void aRecomputeFromBeforeTheUpgradeReachesItsBackfillsUnlessAnOlderEntryEndedIt(boolean ended) {
+        tick(START_S + 5);
         order(Command.RampSet.of("v2", 50, Command.By.BUCKETS), false);
-        state.apply(new Change.Tick(START_S + 25));
+        tick(START_S + 25);
         assertThat(order(new Command.Rollback(true), false).succeeded()).isTrue();
-        state.apply(new Change.Upgrade());
 
-        state.apply(new Change.Replace(
-                revision(), "v2", Map.of(), older ? null : newest().order().replayAfterS()));
+        if (ended) {
+            old("replace", Map.of("revision", revision(), "version", "v2", "sealed_s", Map.of()));
+        } else {
+            convert();
+            state.apply(new Change.Replace(
+                    revision(), "v2", Map.of(), newest().order().replayAfterS()));
+        }
 
         assertThat(newest().order().kind()).isEqualTo(LedgerOrder.Kind.REPLACE);
         assertThat(newest().order().reach())
-                .isEqualTo(older ? null : new LedgerOrder.Reach(0, 0, true, 0, null, List.of(), true));
+                .isEqualTo(ended ? null : new LedgerOrder.Reach(0, 0, true, 0, null, List.of(), true));
     }
 
     @Test
@@ -192,7 +264,8 @@ class OlderEntriesTest {
 
         // The rollback comes first, and then the unknown version.
         GuardTerms unknown = new GuardTerms(before.number(), "v9", "v1", 0, List.of());
-        state.apply(new Change.Repair(revision(), unknown, "it differs", Map.of(), false, null));
+        convert();
+        state.apply(new Change.Repair(revision(), unknown, "it differs", Map.of(), false));
 
         assertThat(newest()).isEqualTo(before);
         assertThat(state.config()).isEqualTo(config);
@@ -204,10 +277,10 @@ class OlderEntriesTest {
     @Test
     void aPlanFromBeforeGuardsIsGuardedFromTheFirstWindowAfterTheUpgrade() {
         order(PLAN, false);
-        state.apply(new Change.Step(revision(), BucketSet.ALL, "", false));
+        oldStep(false);
 
-        state.apply(new Change.Upgrade());
-        state.apply(new Change.Tick(START_S + 600));
+        convert();
+        tick(START_S + 600);
 
         GuardTerms guard = state.timeline().routing().guardOf(START_S + 10);
         assertThat(guard.number()).isEqualTo(state.config().ramp().guard());

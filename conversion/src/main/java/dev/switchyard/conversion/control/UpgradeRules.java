@@ -1,6 +1,8 @@
-package dev.switchyard.core.control;
+package dev.switchyard.conversion.control;
 
-import dev.switchyard.core.control.JobVersion.Stage;
+import dev.switchyard.conversion.control.JobVersion.Stage;
+import dev.switchyard.core.control.TrailEntry;
+import java.util.List;
 
 /** Gives a state that an earlier release left what today's rules take for granted. */
 final class UpgradeRules {
@@ -19,17 +21,14 @@ final class UpgradeRules {
             state.note(actor, "deploy", base.name() + " is back from retirement, as the base of a ramp", null);
         }
         new RampRules(state, actor).guardOlderPlan();
+        List<TrailEntry> trail = state.trail(Long.MAX_VALUE, Integer.MAX_VALUE);
         for (JobVersion version : state.config.versions()) {
-            if (mayBePatched(version.name()) && version.stage() == Stage.DEPLOYED) {
+            boolean patched = trail.stream()
+                    .anyMatch(entry ->
+                            entry.action().equals("patch") && entry.detail().startsWith(version.name() + " "));
+            if (patched && version.stage() == Stage.DEPLOYED) {
                 state.setUnfenced(version.name(), true);
             }
         }
-    }
-
-    /** Release 0.3 left no other trace of a patch than this line, which a refused one has too. */
-    boolean mayBePatched(String version) {
-        return state.trail(Long.MAX_VALUE, Integer.MAX_VALUE).stream()
-                .anyMatch(entry ->
-                        entry.action().equals("patch") && entry.detail().startsWith(version + " "));
     }
 }

@@ -1,0 +1,188 @@
+package dev.switchyard.conversion.control;
+
+import dev.switchyard.conversion.control.Roster.Seat;
+import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.control.cluster.Births;
+import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.core.control.cluster.Placement;
+import dev.switchyard.protocol.Durations;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Changes to nodes, tokens and retention. */
+final class ClusterRules {
+    private static final int MAX_TOKENS = 10_000;
+
+    private final ControlState state;
+    private final String actor;
+
+    ClusterRules(ControlState state, String actor) {
+        this.state = state;
+        this.actor = actor;
+    }
+
+    Outcome decide(Command command, @Nullable String objection) {
+        if (command instanceof Command.CreateToken create) {
+            return createToken(create);
+        } else if (command instanceof Command.RevokeToken revoke) {
+            return revokeToken(revoke.name());
+        } else if (command instanceof Command.SetRetention retention) {
+            return setRetention(retention);
+        } else if (command instanceof Command.Drain drain) {
+            return drain(drain.node(), true);
+        } else if (command instanceof Command.Undrain undrain) {
+            return drain(undrain.node(), false);
+        } else if (command instanceof Command.RemoveNode remove) {
+            return remove(remove.node(), objection);
+        } else if (command instanceof Command.ReplaceAfter after) {
+            return replaceAfter(after.seconds());
+        } else if (command instanceof Command.ConfirmTime confirmed) {
+            Refusal.ifAny(objection);
+            state.note(actor, "confirm_time", confirmed.time().toString(), null);
+            return Outcome.done("log time now follows the nodes' clocks", Map.of("time", confirmed.time()));
+        }
+        // The node itself has opened its gate by now, since control may have been waiting behind it.
+        Command.DeclareCurrent declared = (Command.DeclareCurrent) command;
+        String detail =
+                declared.node() + ", for " + (declared.group() == null ? "every waiting group" : declared.group());
+        state.note(actor, "declare_current", detail, null);
+        return Outcome.done(detail, Map.of());
+    }
+
+    void join(List<Member> members) {
+        Roster before = state.roster;
+        state.roster = before.withSeats(seats -> members.forEach(
+                member -> seats.put(member.name(), new Seat(member, true, before.draining(member.name())))));
+        for (Member member : members) {
+            if (!before.members(List.of(member.name())).contains(member)) {
+                state.note(actor, "node_join", member.name() + " at " + member.host() + ":" + member.port(), null);
+            }
+        }
+    }
+
+    void move(Change.Moves moves) {
+        Roster before = state.roster;
+        state.roster = before.withMoves(moves.begun(), moves.ended());
+        new TreeMap<>(moves.ended()).forEach((group, nodes) -> {
+            if (!nodes.containsAll(before.nodesOf(group))) {
+                state.note(actor, "replica_move", group + " from " + before.nodesOf(group) + " to " + nodes, null);
+            }
+        });
+    }
+
+    void split(Change.Split split) {
+        state.timeline = state.timeline.withSplit(state.settings);
+        Epoch epoch = state.timeline.routing().newest();
+        state.roster = state.roster.withBirths(new Births(Objects.requireNonNull(epoch.logs()), split.processes()));
+        state.note(
+                actor, "log_split", epoch.logCount(state.settings) + " logs now carry the partitions", epoch.number());
+    }
+
+    private Outcome createToken(Command.CreateToken create) {
+        Grant grant = new Grant(create.name(), create.role(), create.tenant());
+        Map<String, Grant> tokens = new TreeMap<>(state.config.tokens());
+        if (!grant.equals(tokens.get(create.sha256()))) {
+            Refusal.unless(
+                    tokens.values().stream().noneMatch(other -> other.name().equals(grant.name())),
+                    "a token named " + grant.name() + " exists; revoke it, or pick another name");
+            Refusal.unless(!tokens.containsKey(create.sha256()), "that token exists under another name");
+            Refusal.unless(tokens.size() < MAX_TOKENS, "there are " + MAX_TOKENS + " tokens already; revoke some");
+            tokens.put(create.sha256(), grant);
+            state.config = state.config.withTokens(tokens);
+            String scope = grant.tenant() == null ? "" : " for tenant " + grant.tenant();
+            state.note(actor, "token_create", grant.name() + " (" + grant.role() + scope + ")", null);
+        }
+        return Outcome.done("the token " + grant.name() + " is valid", grant);
+    }
+
+    private Outcome revokeToken(String name) {
+        Map<String, Grant> tokens = new TreeMap<>(state.config.tokens());
+        boolean known = tokens.values().removeIf(grant -> grant.name().equals(name));
+        // A mistyped name must not look like a leaked token made safe.
+        Refusal.unless(known || state.noted("token_revoke", name), "no token is named " + name + "; status lists them");
+        if (known) {
+            Refusal.unless(
+                    tokens.values().stream().anyMatch(grant -> grant.role() == Grant.Role.OPERATE),
+                    name + " is the last operator token; create another first");
+            state.config = state.config.withTokens(tokens);
+            state.note(actor, "token_revoke", name, null);
+        }
+        return Outcome.done("the token " + name + " is revoked", Map.of("name", name));
+    }
+
+    private Outcome setRetention(Command.SetRetention change) {
+        Retention before = state.config.retention();
+        Map<Long, Long> windowsS = new TreeMap<>(before.windowsS());
+        windowsS.putAll(change.windowsS());
+        windowsS.values().removeIf(keptS -> keptS == 0);
+        Retention retention = new Retention(
+                Objects.requireNonNullElse(change.logS(), before.logS()),
+                windowsS,
+                Objects.requireNonNullElse(change.rememberS(), before.rememberS()));
+        String detail = "the log is kept for " + Durations.format(retention.logS())
+                + state.settings.windowsS().stream()
+                        .map(sizeS -> ", " + Durations.format(sizeS) + " windows for "
+                                + Optional.ofNullable(windowsS.get(sizeS))
+                                        .map(Durations::format)
+                                        .orElse("ever"))
+                        .collect(Collectors.joining())
+                + (change.rememberS() == null ? "" : ", identities for " + Durations.format(retention.rememberS()));
+        if (!retention.equals(before)) {
+            state.config = state.config.withRetention(retention);
+            state.note(actor, "set_retention", detail, null);
+        }
+        return Outcome.done(detail, retention);
+    }
+
+    private Outcome drain(String node, boolean draining) {
+        Seat seat = state.roster.seats().get(node);
+        if (seat == null) {
+            throw Refusal.because("no node is named " + node + "; status lists them");
+        }
+        long others = state.roster.seats().values().stream()
+                .filter(other -> !other.draining() && !other.equals(seat))
+                .count();
+        Refusal.unless(!draining || others > 0, "every other node is draining; undrain one first");
+        if (seat.draining() != draining) {
+            state.roster =
+                    state.roster.withSeats(seats -> seats.put(node, new Seat(seat.member(), seat.started(), draining)));
+            state.note(actor, draining ? "drain" : "undrain", node, null);
+        }
+        String message = others >= Placement.REPLICAS
+                ? node + " is giving up its replicas; status shows how many are left"
+                : node + " is giving up its leaders; it keeps its replicas, since no other node can take them";
+        return Outcome.done(
+                draining ? message : node + " takes replicas and leaders again",
+                Map.of("node", node, "draining", draining));
+    }
+
+    private Outcome remove(String node, @Nullable String objection) {
+        Roster roster = state.roster;
+        boolean known = roster.seats().containsKey(node);
+        Refusal.unless(known || state.noted("node_remove", node), "no node is named " + node + "; status lists them");
+        if (known) {
+            Refusal.unless(
+                    roster.groupsOn(node).isEmpty()
+                            && roster.moves().values().stream().noneMatch(goal -> goal.contains(node)),
+                    node + " holds replicas; drain it, with three other nodes up, and wait until status shows none");
+            Refusal.ifAny(objection);
+            state.roster = roster.withSeats(seats -> seats.remove(node));
+            state.note(actor, "node_remove", node, null);
+        }
+        return Outcome.done(node + " is removed", Map.of("node", node));
+    }
+
+    private Outcome replaceAfter(long seconds) {
+        String detail = "a node's replicas are replaced once it has been down for " + Durations.format(seconds);
+        if (seconds != state.roster.replaceAfterS()) {
+            state.roster = state.roster.withReplaceAfter(seconds);
+            state.note(actor, "replace_after", detail, null);
+        }
+        return Outcome.done(detail, Map.of("replace_after_s", seconds));
+    }
+}

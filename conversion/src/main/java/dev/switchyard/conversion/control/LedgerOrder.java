@@ -1,0 +1,137 @@
+package dev.switchyard.conversion.control;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What control tells the ledger to do with one version's unsealed windows. It travels in an epoch, so every group of the
+ * ledger has it before any tick after {@code atS}, and all of them act at the same place in the partitions' logs.
+ *
+ * @param atS the last tick before the order
+ * @param build the version's new build. Rows of earlier builds do not count as recomputed.
+ * @param like the version whose code that build has. Windows that it guards take its rows, with no replay.
+ * @param replayAfterS the tick after which the log is read again; null if it is not
+ * @param sealedS for a replacement: which windows the ledger's root had sealed when it began to hold the rest
+ * @param reach null in orders up to release 0.3, and in those that recompute nothing
+ */
+record LedgerOrder(
+        Kind kind,
+        String version,
+        long atS,
+        String build,
+        @Nullable String like,
+        @Nullable Long replayAfterS,
+        Map<String, Long> sealedS,
+        @Nullable Reach reach) {
+
+    /**
+     * Which rows a recompute replaces, and with what.
+     *
+     * @param likeSinceS the model was patched at this tick, so its rows as a guard are of its present build only in windows
+     *     that start later. A replay replaces the earlier ones, on both sides.
+     * @param onlyGuard unless 0, only the windows of this guard and of {@code alsoGuards} change, and the version keeps its own code
+     * @param whole whether it covers every unsealed window of the version
+     * @param supersedes the epoch of the unfinished recompute whose place it took; 0 if there was none
+     * @param modelBuild with {@code onlyGuard}, the build whose rows those windows get; null while they wait for a new one
+     * @param alsoGuards other guards of the same two versions. A version has one hold at a time, and between two a window may seal.
+     * @param sparesBackfills whether the unguarded windows that it has no log for keep their backfills, as they do their rows,
+     *     and a backup's stale backfills stay listed
+     */
+    public record Reach(
+            long likeSinceS,
+            long onlyGuard,
+            boolean whole,
+            long supersedes,
+            @Nullable String modelBuild,
+            List<Long> alsoGuards,
+            boolean sparesBackfills) {
+        public Reach {
+            alsoGuards = Objects.requireNonNullElse(alsoGuards, List.of());
+        }
+
+        public Reach(long likeSinceS, long onlyGuard, boolean whole, long supersedes, @Nullable String modelBuild) {
+            this(likeSinceS, onlyGuard, whole, supersedes, modelBuild, List.of(), false);
+        }
+
+        /** Of a repair that leaves the version its own code. */
+        public static Reach ofGuards(List<GuardTerms> guards, long likeSinceS, @Nullable String modelBuild) {
+            List<Long> numbers = guards.stream().map(GuardTerms::number).toList();
+            return new Reach(
+                    likeSinceS, numbers.get(0), false, 0, modelBuild, numbers.subList(1, numbers.size()), false);
+        }
+
+        boolean includes(GuardTerms terms) {
+            return onlyGuard == 0 || onlyGuard == terms.number() || alsoGuards.contains(terms.number());
+        }
+    }
+
+    public enum Kind {
+        /** Seal none of its windows, and compute them again on the side. */
+        HOLD,
+        /** Put those rows in the place of all that it has committed through {@code atS}, and then seal as usual. */
+        REPLACE,
+        /** Give up a hold. */
+        RELEASE,
+        /** Stop guarding its windows. */
+        WAIVE,
+        /** Take no more commits from its builds before {@code build}. */
+        FENCE
+    }
+
+    public static LedgerOrder of(Kind kind, String version, long atS) {
+        return new LedgerOrder(kind, version, atS, "", null, null, Map.of(), null);
+    }
+
+    public static LedgerOrder fence(String version, long atS, String build) {
+        return new LedgerOrder(Kind.FENCE, version, atS, build, null, null, Map.of(), null);
+    }
+
+    public static LedgerOrder hold(
+            String version,
+            long atS,
+            String build,
+            @Nullable String like,
+            @Nullable Long replayAfterS,
+            @Nullable Reach reach) {
+        return new LedgerOrder(Kind.HOLD, version, atS, build, like, replayAfterS, Map.of(), reach);
+    }
+
+    /** Whether only some guards' windows change, and the version keeps its own code. */
+    public boolean repairsOnly() {
+        return reach != null && reach.onlyGuard() != 0;
+    }
+
+    /** Whether the version's windows under that guard are to match the guard's rows. */
+    public boolean follows(GuardTerms terms) {
+        return terms.candidate().equals(version)
+                && terms.base().equals(like)
+                && (reach == null || reach.includes(terms));
+    }
+
+    /** Whether a guard's rows in the windows that start then may be from an older build of the model. */
+    public boolean outdatesGuardAt(long windowStartS) {
+        return reach != null && windowStartS <= reach.likeSinceS();
+    }
+
+    /** With the build that windows should name for their new rows. */
+    public LedgerOrder credited() {
+        String model = reach == null ? null : reach.modelBuild();
+        return model == null ? this : new LedgerOrder(kind, version, atS, model, like, replayAfterS, sealedS, reach);
+    }
+
+    /** With {@link Reach#sparesBackfills}, unless it changes only guarded windows. */
+    public LedgerOrder sparingBackfills() {
+        if (reach == null || repairsOnly()) {
+            return this;
+        }
+        Reach sparing = new Reach(reach.likeSinceS(), 0, reach.whole(), reach.supersedes(), null, List.of(), true);
+        return new LedgerOrder(kind, version, atS, build, like, replayAfterS, sealedS, sparing);
+    }
+
+    /** What follows this hold. */
+    public LedgerOrder replacement(long timeS, Map<String, Long> sealedAtHoldS) {
+        return new LedgerOrder(Kind.REPLACE, version, timeS, build, like, replayAfterS, sealedAtHoldS, reach);
+    }
+}
