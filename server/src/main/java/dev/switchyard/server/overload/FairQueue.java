@@ -2,11 +2,15 @@ package dev.switchyard.server.overload;
 
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives each tenant that waits an equal share of work, however much it has queued. An item's place is where it would finish if
@@ -45,9 +49,23 @@ final class FairQueue<T> {
         return byTurn.isEmpty();
     }
 
-    T removeNext() {
-        served = byTurn.first().endsAt;
-        return remove(byTurn.first());
+    /** The first item of a tenant that may go. Those that are passed over keep their places. */
+    @Nullable
+    T removeNext(LongPredicate mayGo) {
+        Set<Line> passedOver = new HashSet<>();
+        for (Iterator<Place<T>> places = byTurn.iterator(); passedOver.size() < lines.size(); ) {
+            Place<T> place = places.next();
+            if (mayGo.test(place.line.tenant)) {
+                served = byTurn.first().endsAt;
+                return remove(place);
+            }
+            passedOver.add(place.line);
+        }
+        return null;
+    }
+
+    boolean holds(long tenant) {
+        return lines.containsKey(tenant);
     }
 
     /** The newest item of the tenant that has queued most. */

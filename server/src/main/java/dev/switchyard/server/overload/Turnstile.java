@@ -30,8 +30,19 @@ public final class Turnstile {
 
     private static final long MOST_AWAY_MS = 30_000;
 
+    /** No hash of tenants is this. */
+    private static final long NO_TENANT = Long.MIN_VALUE;
+
     /** One request's leave to go on. */
-    public record Pass(long work, long begunMs) {}
+    public record Pass(long work, long begunMs, long tenant, Sender sender) {}
+
+    public enum Sender {
+        /** Nothing waited, so its body was not looked at. */
+        UNKNOWN,
+        /** Its tenant had no other request here. */
+        SMALL,
+        LARGE
+    }
 
     /** Nothing of the request was taken. */
     public static final class Refused extends RuntimeException {
@@ -47,9 +58,10 @@ public final class Turnstile {
         }
     }
 
-    private record Waiter(long work, long bytes, long sinceMs, CompletableFuture<Pass> turn) {}
+    private record Waiter(long tenant, long work, long bytes, long sinceMs, CompletableFuture<Pass> turn) {}
 
     private final WorkLimit limit;
+    private final TenantShare share;
     private final long mostWaitingBytes;
     private final LongSupplier clockMs;
     private final Executor afterALook;
@@ -62,14 +74,21 @@ public final class Turnstile {
     /** @param mostWaitingBytes the memory for requests that wait */
     public Turnstile(long mostWaitingBytes, Supplier<Pressure> gauge) {
         this(
-                new WorkLimit(LEAST_WORK_PER_CORE * Runtime.getRuntime().availableProcessors(), gauge),
+                LEAST_WORK_PER_CORE * Runtime.getRuntime().availableProcessors(),
+                gauge,
                 mostWaitingBytes,
                 Loops::nowMs,
                 CompletableFuture.delayedExecutor(WorkLimit.LOOK_MS, TimeUnit.MILLISECONDS, Runnable::run));
     }
 
-    Turnstile(WorkLimit limit, long mostWaitingBytes, LongSupplier clockMs, Executor afterALook) {
-        this.limit = limit;
+    Turnstile(
+            long leastWork,
+            Supplier<Pressure> gauge,
+            long mostWaitingBytes,
+            LongSupplier clockMs,
+            Executor afterALook) {
+        limit = new WorkLimit(leastWork, gauge);
+        share = new TenantShare(gauge);
         this.mostWaitingBytes = mostWaitingBytes;
         this.clockMs = clockMs;
         this.afterALook = afterALook;
@@ -77,7 +96,9 @@ public final class Turnstile {
 
     /** Null if the request must {@link #await} its turn. */
     public synchronized @Nullable Pass tryEnter(long work) {
-        return limit.admitsMoreThan(underWay) && waiting.isEmpty() ? admit(work + REQUEST_WORK) : null;
+        return limit.admitsMoreThan(underWay) && waiting.isEmpty()
+                ? admit(work + REQUEST_WORK, NO_TENANT, Sender.UNKNOWN)
+                : null;
     }
 
     /**
@@ -89,8 +110,9 @@ public final class Turnstile {
     public CompletableFuture<Pass> await(List<String> tenants, long work, long bytes) {
         CompletableFuture<Pass> turn = new CompletableFuture<>();
         synchronized (this) {
-            Waiter waiter = new Waiter(work + REQUEST_WORK, bytes, clockMs.getAsLong(), turn);
-            waiting.add(waiter, Set.copyOf(tenants).hashCode(), waiter.work);
+            Waiter waiter =
+                    new Waiter(Set.copyOf(tenants).hashCode(), work + REQUEST_WORK, bytes, clockMs.getAsLong(), turn);
+            waiting.add(waiter, waiter.tenant, waiter.work);
             waitingBytes += bytes;
         }
         advance();
@@ -111,6 +133,7 @@ public final class Turnstile {
         synchronized (this) {
             underWay -= pass.work;
             limit.answered(pass.work, pass.begunMs, clockMs.getAsLong());
+            share.answered(pass, clockMs.getAsLong());
         }
         advance();
     }
@@ -119,9 +142,11 @@ public final class Turnstile {
         return waitingBytes;
     }
 
-    private Pass admit(long work) {
+    private Pass admit(long work, long tenant, Sender sender) {
         underWay += work;
-        return new Pass(work, clockMs.getAsLong());
+        Pass pass = new Pass(work, clockMs.getAsLong(), tenant, sender);
+        share.entered(pass);
+        return pass;
     }
 
     /** Waiters are told outside the lock. */
@@ -132,11 +157,16 @@ public final class Turnstile {
     private synchronized List<Runnable> decide() {
         long nowMs = clockMs.getAsLong();
         limit.lookIfDue(nowMs);
+        share.lookIfDue(nowMs);
         List<Runnable> news = new ArrayList<>();
         while (!waiting.isEmpty() && limit.admitsMoreThan(underWay)) {
-            Waiter next = waiting.removeNext();
+            Waiter next = waiting.removeNext(share::admits);
+            if (next == null) {
+                break;
+            }
             waitingBytes -= next.bytes;
-            Pass pass = admit(next.work);
+            boolean small = share.isIdle(next.tenant) && !waiting.holds(next.tenant);
+            Pass pass = admit(next.work, next.tenant, small ? Sender.SMALL : Sender.LARGE);
             news.add(() -> next.turn.complete(pass));
         }
         while (waitingBytes > mostWaitingBytes) {

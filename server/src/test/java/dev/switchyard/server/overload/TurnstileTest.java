@@ -28,8 +28,8 @@ class TurnstileTest {
     private double coreFreeAtMs;
     private long commitMs = 30;
     private boolean workersLag;
-    private final Turnstile turnstile = new Turnstile(
-            new WorkLimit(1 << 20, this::pressure), ROOM, () -> nowMs, look -> after(WorkLimit.LOOK_MS, look));
+    private final Turnstile turnstile =
+            new Turnstile(1 << 20, this::pressure, ROOM, () -> nowMs, look -> after(WorkLimit.LOOK_MS, look));
 
     @ParameterizedTest
     @CsvSource({"50000, 400", "5000, 40", "5000, 400"})
@@ -57,6 +57,30 @@ class TurnstileTest {
         assertThat(others.tookMs).hasSizeGreaterThan(2_300).allMatch(ms -> ms < 3 * WorkLimit.PROMPT_MS);
         assertThat(flood.awayS).isNotEmpty();
         assertThat(flood.tookMs).as("it gets what is left").isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 250000", "20000, 300"})
+    void aFloodSoonLeavesTheOthersAnswersPromptAndStillGetsMostOfWhatIsLeft(int perS, long work) {
+        Sender others = new Sender(n -> "tenant-" + n, 120, REQUEST);
+        Sender flood = new Sender(n -> "flood", perS, work);
+        run(3_000);
+        others.tookMs.clear();
+        flood.tookMs.clear();
+        run(13_000);
+
+        assertThat(others.tookMs).allMatch(ms -> ms < 2 * TenantShare.PROMPT_MS);
+        assertThat((double) flood.tookMs.size() * (work + Turnstile.REQUEST_WORK))
+                .isGreaterThan(0.8 * (10_000 * workPerMs - 1_200.0 * REQUEST));
+    }
+
+    @Test
+    void aFloodThatHarmsNobodyGetsTheWholeCore() {
+        commitMs = 100;
+        Sender flood = new Sender(n -> "flood", 400, REQUEST);
+        run(20_000);
+
+        assertThat((double) flood.tookMs.size() * REQUEST).isGreaterThan(0.9 * 20_000 * workPerMs);
     }
 
     @Test
