@@ -116,6 +116,8 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
         }
     }
 
+    private CompletableFuture<Void> dropping = CompletableFuture.completedFuture(null);
+
     private final Path folder;
     private final StrainGauge gauge;
     private final Inheritance inheritance;
@@ -291,11 +293,12 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
     }
 
     public void dropOldRefusals() {
-        ReplicaLists.fit(
-                machines.values().stream()
-                        .flatMap(machine -> Stream.ofNullable(machine.heldLists()))
-                        .toList(),
-                ROOM_OF_EACH_LIST_BYTES);
+        List<ReplicaLists> lists = machines.values().stream()
+                .flatMap(machine -> Stream.ofNullable(machine.heldLists()))
+                .toList();
+        if (dropping.isDone() && ReplicaLists.exceed(lists, ROOM_OF_EACH_LIST_BYTES)) {
+            dropping = CompletableFuture.runAsync(() -> ReplicaLists.fit(lists, ROOM_OF_EACH_LIST_BYTES));
+        }
     }
 
     /** Whether it has no room for new identities. */

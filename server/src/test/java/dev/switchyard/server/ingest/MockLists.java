@@ -23,7 +23,7 @@ final class MockLists implements LedLists {
     private int runs;
 
     MockLists(Path folder, int logs) throws IOException {
-        while (views.size() < logs) {
+        while (views.size() < 2 * logs) { // With those that a split would add.
             ReplicaLists lists =
                     new ReplicaLists(Files.createTempDirectory(folder, "log"), null, ListEnds.START, damage -> {});
             views.add(new ReplicaLists.View(lists, ListEnds.START, logs));

@@ -185,8 +185,11 @@ class RefusalsTest extends IngestFixture {
                 .isNull();
     }
 
-    @Test
-    void aBackfillTakesItsEventsOffTheListAndWritesNothingForOthers() throws InterruptedException {
+    /** A backfill whose first verdict was lost is a duplicate. After a split, it may go to another log than refused it. */
+    @ParameterizedTest
+    @CsvSource({"ADJUSTED, false", "DUPLICATE, false", "ADJUSTED, true"})
+    void aBackfillTakesItsEventsOffTheListAndWritesNothingForOthers(Verdict verdict, boolean afterSplit)
+            throws InterruptedException {
         Bytes listed = decode("{'id':'1','source':'s','subject':'t','type':'m','time':'2001-01-01T00:00:00Z'}")
                 .run();
         Bytes other = decode("{'id':'2','source':'s','subject':'t','type':'m','time':'2001-01-01T00:00:00Z'}")
@@ -194,13 +197,13 @@ class RefusalsTest extends IngestFixture {
         first.ingest.gateway().submit(listed, 1).join();
         EventReader event = new EventReader(listed);
         event.next();
-        Verdicts adjusted =
-                new Verdicts(Verdicts.Outcome.JUDGED, MockNodes.LOG_TIME_S, new byte[] {Verdict.ADJUSTED.code()});
+        int taker = cluster.partitionOf(event) + (afterSplit ? MockNodes.PARTITIONS : 0);
+        Verdicts adjusted = new Verdicts(Verdicts.Outcome.JUDGED, MockNodes.LOG_TIME_S, new byte[] {verdict.code()});
         PartitionIngress backfill =
                 first.ingest.refusals().aroundBackfill((log, events) -> CompletableFuture.completedFuture(adjusted));
 
-        backfill.submit(cluster.partitionOf(event), other).join();
-        backfill.submit(cluster.partitionOf(event), listed).join();
+        backfill.submit(taker, other).join();
+        backfill.submit(taker, listed).join();
 
         await(() -> late(0).isEmpty());
         assertThat(cluster.lists.runs()).isEqualTo(2);

@@ -17,7 +17,7 @@ import java.util.List;
  * One file of a list, as its name describes it. It holds nothing but records.
  *
  * @param start how many bytes the list has had before it
- * @param countBefore how many refusals those were
+ * @param countBefore how many refusals those were. The oldest file leaves out those that were billed before they were dropped.
  * @param settlementBytesBefore how many of those bytes were settlements
  */
 record ListFile(RefusalList list, long start, long countBefore, long settlementBytesBefore) {
@@ -53,6 +53,10 @@ record ListFile(RefusalList list, long start, long countBefore, long settlementB
         } catch (MalformedException torn) {
             return sound;
         }
+    }
+
+    ListFile withCountBefore(long count) {
+        return new ListFile(list, start, count, settlementBytesBefore);
     }
 
     Path in(Path folder) {

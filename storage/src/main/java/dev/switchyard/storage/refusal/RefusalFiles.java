@@ -18,7 +18,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,9 +67,17 @@ public final class RefusalFiles implements AutoCloseable {
         long keptFrom = opened.readKeptFrom();
         long start = Math.max(keptFrom, snapshotEnd.bytes());
         if (snapshot != null) {
+            // A file's name can change as it becomes the oldest.
+            Map<Long, ListFile> ownByStart = new HashMap<>();
+            ListFile.allIn(folder, list).forEach(own -> ownByStart.put(own.start(), own));
             for (ListFile file : ListFile.allIn(snapshot, list)) {
                 if (file.start() >= keptFrom) {
-                    install(file.in(snapshot), file.in(folder));
+                    ListFile own = ownByStart.getOrDefault(file.start(), file);
+                    if (own.countBefore() > file.countBefore()) {
+                        Files.move(own.in(folder), file.in(folder));
+                        own = file;
+                    }
+                    install(file.in(snapshot), own.in(folder));
                     start = Math.min(start, file.start());
                 }
             }
@@ -183,8 +193,12 @@ public final class RefusalFiles implements AutoCloseable {
         }
     }
 
-    /** Deletes the oldest file, unless it is the only one. Returns whether it did. */
-    public boolean dropOldest() throws IOException {
+    /**
+     * Deletes the oldest file, unless it is the only one. Returns whether it did.
+     *
+     * @param mostLost no more refusals than this are lost once it is gone, since the others were billed
+     */
+    public boolean dropOldest(long mostLost) throws IOException {
         synchronized (keeping) {
             long next;
             synchronized (this) {
@@ -192,7 +206,12 @@ public final class RefusalFiles implements AutoCloseable {
                     return false;
                 }
                 Files.delete(files.removeFirst().in(folder));
-                next = files.getFirst().start();
+                ListFile first = files.getFirst();
+                next = first.start();
+                if (mostLost < first.countBefore()) {
+                    Files.move(first.in(folder), first.withCountBefore(mostLost).in(folder));
+                    files.addFirst(files.removeFirst().withCountBefore(mostLost));
+                }
             }
             Files.writeString(keptFrom(), Long.toString(next));
             return true;

@@ -58,7 +58,7 @@ class RefusalFilesTest {
                 }
                 case 4 -> {
                     if (drops) {
-                        files.dropOldest();
+                        files.dropOldest(Long.MAX_VALUE);
                     }
                     if (random.nextInt(3) == 0) {
                         Folders.delete(own());
@@ -78,13 +78,31 @@ class RefusalFilesTest {
         for (int run = 0; run < 3; run++) {
             append(45);
         }
-        files.dropOldest();
-        files.dropOldest();
+        files.dropOldest(Long.MAX_VALUE);
+        files.dropOldest(Long.MAX_VALUE);
 
         files = RefusalFiles.open(own(), LATE, snapshot, ends.get(snapshotAt));
 
         assertThat(files.end()).isEqualTo(ends.get(log.size()).bytes());
         assertThat(checkedDrops()).isEqualTo(95);
+    }
+
+    @Test
+    void whatWasBilledStaysOutOfTheCountAfterARestartAndOnANewDisk() throws IOException {
+        append(45);
+        append(45);
+        takeSnapshot(2);
+        files.dropOldest(7);
+
+        files = RefusalFiles.open(own(), LATE, snapshot, ends.get(2));
+        append(1);
+        takeSnapshot(3);
+        Folders.delete(own());
+        files = RefusalFiles.open(own(), LATE, snapshot, ends.get(3));
+
+        try (RefusalReader reader = files.read(ends.get(3))) {
+            assertThat(reader.dropped()).isEqualTo(7);
+        }
     }
 
     @Test

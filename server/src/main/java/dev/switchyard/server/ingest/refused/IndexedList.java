@@ -1,6 +1,8 @@
 package dev.switchyard.server.ingest.refused;
 
 import dev.switchyard.core.refusal.Refusal;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
 import dev.switchyard.storage.refusal.RefusalReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -53,6 +55,21 @@ record IndexedList(RefusalReader records, RefusalIndex index, RefusalKeys keys) 
             }
         }
         return selected;
+    }
+
+    long unsettledInOldestFile() throws IOException {
+        long count = 0;
+        Bytes oldest = records.start() < records.end() ? records.recordsFrom(records.start()) : Bytes.EMPTY;
+        for (Decoder in = new Decoder(oldest); in.hasMore(); ) {
+            Refusal refusal = Refusal.read(in);
+            count += index.isEmpty() || !isSettled(keys.of(refusal)) ? 1 : 0;
+        }
+        return count;
+    }
+
+    private boolean isSettled(byte[] key) throws IOException {
+        Standing standing = withRank(RefusalKeys.rank(key)).get(key);
+        return standing != null && standing.refusal.isSettled();
     }
 
     /** @param readBytes of all the identity's records, since a sender may have repeated it very often */

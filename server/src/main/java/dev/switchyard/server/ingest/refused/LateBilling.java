@@ -77,7 +77,9 @@ public final class LateBilling {
             RefusalListing.Listed listed = sent.get(event);
             if (result.verdict(event).isCounted()) {
                 long atS = Math.max(listed.refusal().atS(), result.loggedAtS(event));
-                byLog.computeIfAbsent(listed.log(), none -> new ArrayList<>()).add(Refusal.settled(atS, listed.key()));
+                listed.logs()
+                        .forEach(log -> byLog.computeIfAbsent(log, none -> new ArrayList<>())
+                                .add(Refusal.settled(atS, listed.key())));
             }
         }
         return CompletableFuture.allOf(byLog.entrySet().stream()

@@ -52,6 +52,12 @@ final class ListService implements AutoCloseable {
             Decoder in = IngestProtocol.open(request);
             int log = in.getInt();
             RefusalRun run = RefusalRun.read(in);
+            if (!run.adopted() && run.list() == RefusalList.LATE && run.count() + run.skipped() == 0) {
+                List<Refusal> settlements = new RefusalRun(
+                                run.list(), 0, 0, false, Bytes.of(run.records().copy()))
+                        .refusals();
+                return settleListed(log, keys -> settlements).thenApply(kept -> Bytes.EMPTY);
+            }
             return (run.adopted() ? adopt(log, run) : append(log, run)).thenApply(kept -> Bytes.EMPTY);
         });
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -23,7 +24,13 @@ final class RefusalIndex {
     /** Oldest first. Neighbours of like size are merged, so there are few. */
     private final List<Stretch> stretches = new ArrayList<>();
 
+    private final Predicate<Refusal> included;
+
     private long end;
+
+    RefusalIndex(Predicate<Refusal> included) {
+        this.included = included;
+    }
 
     /** @param entries ascending: a rank, and then the record's offset from the start */
     private record Stretch(long start, long end, long[] entries) {
@@ -67,14 +74,21 @@ final class RefusalIndex {
         }
     }
 
-    private static Stretch index(long start, Bytes records, RefusalKeys keys) {
+    private Stretch index(long start, Bytes records, RefusalKeys keys) {
         LongStream.Builder entries = LongStream.builder();
         for (Decoder in = new Decoder(records); in.hasMore(); ) {
             int offset = in.position() - records.offset();
-            entries.add(RefusalKeys.rank(keys.of(Refusal.read(in))) << OFFSET_BITS | offset);
+            Refusal record = Refusal.read(in);
+            if (included.test(record)) {
+                entries.add(RefusalKeys.rank(keys.of(record)) << OFFSET_BITS | offset);
+            }
         }
         return new Stretch(
                 start, start + records.length(), entries.build().sorted().toArray());
+    }
+
+    boolean isEmpty() {
+        return rankFrom(0) == NO_RANK;
     }
 
     /** The least rank from that one on that any record has, or {@link #NO_RANK}. */

@@ -34,10 +34,13 @@ public final class RefusalListing {
     private final OldLists oldLists;
     private final LongSupplier invalidSkippedHere;
 
-    /** @param log the one that has the record. After a split, another may have one of the same identity. */
-    record Listed(int log, byte[] key, Refusal refusal) {
+    /** @param logs those that have a record of the identity, which after a split can be several */
+    record Listed(List<Integer> logs, byte[] key, Refusal refusal) {
         Listed then(Listed next) {
-            return Refusal.standing(refusal, next.refusal).equals(refusal) ? this : next;
+            return new Listed(
+                    Stream.concat(logs.stream(), next.logs.stream()).toList(),
+                    key,
+                    Refusal.standing(refusal, next.refusal));
         }
     }
 
@@ -143,7 +146,7 @@ public final class RefusalListing {
         NavigableMap<byte[], Listed> merged = new TreeMap<>(RefusalKeys.ORDER);
         for (int log = 0; log < pages.size(); log++) {
             for (Entry entry : pages.get(log).entries()) {
-                merged.merge(entry.key(), new Listed(log, entry.key(), entry.refusal()), Listed::then);
+                merged.merge(entry.key(), new Listed(List.of(log), entry.key(), entry.refusal()), Listed::then);
             }
         }
         // Past the end of a page that was cut short, that log's events would be passed over.

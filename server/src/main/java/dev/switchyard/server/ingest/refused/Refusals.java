@@ -21,8 +21,11 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** A node's part in the lists: it sends the logs what their leaders do not list by themselves, and serves those that it leads. */
 public final class Refusals implements AutoCloseable {
@@ -38,6 +41,7 @@ public final class Refusals implements AutoCloseable {
     private final ClusterLink link;
     private final int firstLog;
     private final IntSupplier logs;
+    private final int foundedLogs;
     private final RemoteLists remote;
     private final ListService service;
     private final OldLists oldLists;
@@ -51,6 +55,7 @@ public final class Refusals implements AutoCloseable {
         this.link = link;
         firstLog = ThreadLocalRandom.current().nextInt(Settings.MAX_PARTITIONS);
         logs = () -> link.timeline().routing().logs(config.charter().settings());
+        foundedLogs = config.charter().settings().logs();
         remote = new RemoteLists(caller);
         service = new ListService(led);
         oldLists = new OldLists(config, peers, link::members, remote, logs);
@@ -70,11 +75,11 @@ public final class Refusals implements AutoCloseable {
                         : CompletableFuture.completedFuture(verdicts));
     }
 
-    /** As {@link #around}. As far as it keeps up, it also takes the events that were backfilled off their log's late list. */
+    /** As {@link #around}. As far as it keeps up, it also takes the events that have now counted off the late list. */
     public PartitionIngress aroundBackfill(PartitionIngress ingress) {
         PartitionIngress keeping = around(ingress);
         return (log, events) -> keeping.submit(log, events)
-                .thenCompose(verdicts -> has(verdicts, Verdict.ADJUSTED)
+                .thenCompose(verdicts -> has(verdicts, Verdict.ADJUSTED) || has(verdicts, Verdict.DUPLICATE)
                         ? settle(log, events, verdicts).thenApply(settled -> verdicts)
                         : CompletableFuture.completedFuture(verdicts));
     }
@@ -111,15 +116,27 @@ public final class Refusals implements AutoCloseable {
                 events.length(),
                 () -> {
                     Bytes own = Bytes.of(events.copy()); // The sender's array is used again once it has the verdicts.
-                    return service.settleListed(
-                            log,
-                            keys -> recordsOf(
-                                    own,
-                                    verdicts,
-                                    Verdict.ADJUSTED,
-                                    (index, event) -> Refusal.settled(verdicts.loggedAtS(), keys.of(event))));
+                    long atS = Math.max(verdicts.loggedAtS(), link.timeline().timeS());
+                    Function<RefusalKeys, List<Refusal>> settlements = keys -> recordsOf(
+                            own, verdicts, Verdict::isCounted, (index, event) -> Refusal.settled(atS, keys.of(event)));
+                    return CompletableFuture.allOf(
+                            service.settleListed(log, settlements), settleBeforeSplits(log, settlements));
                 },
                 () -> {});
+    }
+
+    /** A refusal stays in the log that made it. */
+    private CompletableFuture<Void> settleBeforeSplits(int log, Function<RefusalKeys, List<Refusal>> settlements) {
+        if (log < foundedLogs) {
+            return CompletableFuture.completedFuture(null);
+        }
+        IntStream earlier = IntStream.iterate(foundedLogs, count -> count <= log, count -> 2 * count)
+                .map(count -> log % count)
+                .distinct();
+        return CompletableFuture.supplyAsync(() -> settlements.apply(new RefusalKeys()))
+                .thenCompose(all -> CompletableFuture.allOf(
+                        earlier.mapToObj(each -> remote.append(each, RefusalList.LATE, all, 0, false))
+                                .toArray(CompletableFuture<?>[]::new)));
     }
 
     private CompletableFuture<Void> ifThereIsRoom(
@@ -151,18 +168,21 @@ public final class Refusals implements AutoCloseable {
     }
 
     private static List<Refusal> invalidOf(Bytes events, Verdicts verdicts) {
-        return recordsOf(events, verdicts, Verdict.INVALID, (index, event) -> {
+        return recordsOf(events, verdicts, Verdict.INVALID::equals, (index, event) -> {
             String detail = verdicts.details().getOrDefault(index, Verdicts.BAD_FORMAT);
             return Refusal.of(verdicts.loggedAtS(), Verdict.INVALID.code(), detail, event);
         });
     }
 
     private static List<Refusal> recordsOf(
-            Bytes events, Verdicts verdicts, Verdict wanted, BiFunction<Integer, EventReader, Refusal> record) {
+            Bytes events,
+            Verdicts verdicts,
+            Predicate<Verdict> wanted,
+            BiFunction<Integer, EventReader, Refusal> record) {
         List<Refusal> found = new ArrayList<>();
         EventReader event = new EventReader(events);
         for (int index = 0; event.next(); index++) {
-            if (verdicts.get(index) == wanted) {
+            if (wanted.test(verdicts.get(index))) {
                 found.add(record.apply(index, event));
             }
         }

@@ -2,6 +2,7 @@ package dev.switchyard.server.ingest.refused;
 
 import dev.switchyard.core.refusal.ListEnd;
 import dev.switchyard.core.refusal.ListEnds;
+import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.core.refusal.RefusalList;
 import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.protocol.DamageException;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,7 +37,10 @@ public final class ReplicaLists implements AutoCloseable {
         volatile ListEnd applied = ListEnd.START;
 
         /** It can be built again, so it gives way when the heap is short. */
-        SoftReference<RefusalIndex> index = new SoftReference<>(new RefusalIndex());
+        SoftReference<RefusalIndex> index = new SoftReference<>(null);
+
+        /** For whoever drops. Settlements hold their keys, so building it hashes nothing. */
+        SoftReference<RefusalIndex> settlements = new SoftReference<>(null);
 
         Kept(RefusalFiles files) {
             this.files = files;
@@ -48,6 +53,27 @@ public final class ReplicaLists implements AutoCloseable {
         long usedBytes() {
             ListEnd end = applied;
             return Math.max(0, files.refusalBytes(end) - end.adoptedBytes());
+        }
+
+        boolean dropOldest() throws IOException {
+            ListEnd end = applied;
+            return files.dropOldest(
+                    end.settlementBytes() + end.adoptedBytes() == 0 ? Long.MAX_VALUE : lostWithOldest(end));
+        }
+
+        /** If the list cannot be read, all count as lost: the disk must not fill for that. */
+        private long lostWithOldest(ListEnd end) {
+            RefusalIndex billed =
+                    Objects.requireNonNullElseGet(settlements.get(), () -> new RefusalIndex(Refusal::isSettled));
+            settlements = new SoftReference<>(billed);
+            RefusalKeys keys = new RefusalKeys();
+            try (RefusalReader records = files.read(end)) {
+                billed.catchUp(records, keys);
+                return records.dropped() + new IndexedList(records, billed, keys).unsettledInOldestFile();
+            } catch (IOException | MalformedException e) {
+                LOG.warn("Billed events may count as dropped: {}", e.toString());
+                return Long.MAX_VALUE;
+            }
         }
     }
 
@@ -102,7 +128,7 @@ public final class ReplicaLists implements AutoCloseable {
     /** One thread asks, and the first question after a flood takes seconds. */
     <T> T ask(RefusalList list, ListEnds through, Question<T> question) throws IOException {
         Kept kept = kept(list);
-        RefusalIndex index = Objects.requireNonNullElseGet(kept.index.get(), RefusalIndex::new);
+        RefusalIndex index = Objects.requireNonNullElseGet(kept.index.get(), () -> new RefusalIndex(any -> true));
         kept.index = new SoftReference<>(index);
         RefusalKeys keys = new RefusalKeys();
         try (RefusalReader records = kept.files.read(through.of(list))) {
@@ -120,6 +146,15 @@ public final class ReplicaLists implements AutoCloseable {
         }
     }
 
+    /** Whether {@link #fit} has anything to do, which can take seconds. */
+    public static boolean exceed(List<ReplicaLists> replicas, long roomBytes) {
+        return Stream.of(RefusalList.values())
+                .anyMatch(list -> replicas.stream()
+                                .mapToLong(each -> each.kept(list).usedBytes())
+                                .sum()
+                        > roomBytes);
+    }
+
     /** Drops the oldest refusals of the largest lists, until a node's replicas hold no more than that of each kind. */
     public static void fit(List<ReplicaLists> replicas, long roomBytes) {
         for (RefusalList list : RefusalList.values()) {
@@ -129,7 +164,6 @@ public final class ReplicaLists implements AutoCloseable {
                 boolean dropped = true;
                 while (dropped && all.stream().mapToLong(Kept::usedBytes).sum() > roomBytes) {
                     dropped = Collections.max(all, Comparator.comparingLong(Kept::usedBytes))
-                            .files
                             .dropOldest();
                 }
             } catch (IOException e) {

@@ -145,7 +145,6 @@ class ReplicaListsTest {
         }
     }
 
-    /** A known issue, and expected to fail: {@code late bill} then asks for {@code --give-up} though nothing is lost. */
     @Test
     void eventsThatWereBilledAreNotCountedAsDropped() throws IOException {
         Log log = new Log();
@@ -156,8 +155,13 @@ class ReplicaListsTest {
 
         ReplicaLists.fit(List.of(log.lists), 8_000_000);
 
-        long dropped = log.page(null, null, 1).dropped();
-        assertThatThrownBy(() -> assertThat(dropped).isZero()).isInstanceOf(AssertionError.class);
+        assertThat(log.page(null, null, 1).dropped()).isZero();
+
+        log.appendLarge(200, false);
+        ReplicaLists.fit(List.of(log.lists), 8_000_000);
+        assertThat(log.page(null, null, 1).dropped())
+                .isPositive()
+                .isEqualTo(200 - log.all(null, 1000).size());
     }
 
     @Test
