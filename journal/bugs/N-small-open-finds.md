@@ -9,7 +9,4 @@ Found at 80521c7c by testers, all models, on real processes. None has a committe
 
 ## After revisions and the new late list
 
-- `restate --tenant` with a misspelt name exits 0, with "Recorded 0 adjustments".
-- After a split or a pause, some backfilled events stay in `late`. They bill as duplicates.
-- `restate` once printed `RowsGoneException` after a kill.
 - Once, on an overloaded upgrade from 0.4, the ledger reopened with "its vote cannot be stored: NoSuchFileException", and recovered.

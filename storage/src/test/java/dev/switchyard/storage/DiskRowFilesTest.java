@@ -39,7 +39,9 @@ class DiskRowFilesTest {
         nowMs.addAndGet(60_000);
         files.sweep();
         assertThat(root.resolve("live")).isEmptyDirectory();
-        assertThatThrownBy(() -> rowsOf(run)).isInstanceOf(RowsGoneException.class);
+        assertThatThrownBy(() -> rowsOf(run))
+                .isInstanceOf(RowsGoneException.class)
+                .hasToString("the rows have been replaced since the read began");
     }
 
     @Test

@@ -58,6 +58,16 @@ class RestateCommandTest {
     }
 
     @Test
+    void aTenantWithNoUsageInTheSpanIsRefusedSinceItMayBeMisspelt() {
+        Window large = backfilled("spelt", 900);
+
+        Cli misspelt = CLUSTER.run(
+                "restate", "--from", start(large), "--to", end(large), "--with", "double", "--tenant", "splet");
+
+        assertThat(misspelt.exits(1).stderr()).contains("'splet' has no usage");
+    }
+
+    @Test
     void aLargeWindowIsRestatedThoughItsSmallOnesHaveExpired() {
         Window large = backfilled("old", 7200);
         Window small = new Window(2, large.startS());

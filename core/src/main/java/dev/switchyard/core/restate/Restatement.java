@@ -2,6 +2,9 @@ package dev.switchyard.core.restate;
 
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.ledger.reply.AdjustmentSpan;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.revision.Cells;
 import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.revision.Revise;
@@ -11,6 +14,8 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,8 +40,14 @@ public record Restatement(RestateHost node, String version, Build build) {
         RestateBounds.requireNoHarmfulCut(
                 target.span(), settings, window -> mayCut(target.over(window), heads), objection);
 
-        Reconciler reconciler = new Reconciler(
-                node, target.cells(settings.windowsS()), List.of(recount), new Revise.Asked(target, build.id(), sentS));
+        Cells cells = target.cells(settings.windowsS());
+        Revise.Asked request = new Revise.Asked(target, build.id(), sentS);
+        // The build may make rows of events that have none so far.
+        if (seemsMisspelt(target, cells, cut) && new Reconciler(node, cells, List.of(recount), request).dryRun() == 0) {
+            throw Obstacle.refused("the tenant '" + target.tenant()
+                    + "' has no usage in this span, so nothing was restated; check its spelling");
+        }
+        Reconciler reconciler = new Reconciler(node, cells, List.of(recount), request);
         long adjustments = dryRun ? reconciler.dryRun() : reconciler.run();
 
         Map<String, Long> windows = new LinkedHashMap<>();
@@ -46,6 +57,38 @@ public record Restatement(RestateHost node, String version, Build build) {
                 .map(Window::toString)
                 .toList();
         return new RestateReport(version, build.id(), dryRun, windows, leftOut, adjustments, reconciler.differences());
+    }
+
+    /** Whether it names a tenant that has no rows there, and whose invoice is neither held up nor incomplete. */
+    private boolean seemsMisspelt(Target target, Cells cells, Cut cut) {
+        String tenant = target.tenant();
+        return tenant != null
+                && !cut.unfinished().meets(cells)
+                && cells.runs().stream()
+                        .sorted(Comparator.comparingLong(WindowRun::count))
+                        .noneMatch(run -> hasRows(run, Selection.of(tenant), cut));
+    }
+
+    private boolean hasRows(WindowRun run, Selection rows, Cut cut) {
+        for (AdjustmentSpan left = AdjustmentSpan.of(run, rows, cut.newest()); left != null; ) {
+            AdjustmentSpan.Page page = node.firstPage(left);
+            if (page.blocks().stream().anyMatch(block -> !block.rows().isEmpty())) {
+                return true;
+            }
+            left = left.after(page);
+        }
+        boolean[] found = {false};
+        try {
+            node.read(
+                    run.window(0),
+                    (int) run.count(),
+                    rows,
+                    node.limits().pieceBytes(),
+                    (block, window) -> found[0] |= !block.isEmpty());
+            return found[0];
+        } catch (RestateHost.TooLarge e) {
+            return true;
+        }
     }
 
     /** Gives the build the later backfills of those of the target's cells that have been restated. */

@@ -42,6 +42,11 @@ public record Unfinished(List<Order> orders, List<Flaw> flaws) {
                         .toList());
     }
 
+    public boolean meets(Cells cells) {
+        return Stream.concat(orders.stream().map(Order::cells), flaws.stream().map(Flaw::cells))
+                .anyMatch(cells::meets);
+    }
+
     public List<Order> toMend() {
         return orders.stream().filter(Order::needsMending).toList();
     }

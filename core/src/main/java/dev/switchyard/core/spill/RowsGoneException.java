@@ -7,4 +7,11 @@ public final class RowsGoneException extends RuntimeException {
     public RowsGoneException(String message) {
         super(message);
     }
+
+    /** A failed call carries this to an operator. */
+    @Override
+    @SuppressWarnings("OverrideThrowableToString")
+    public String toString() {
+        return String.valueOf(getMessage());
+    }
 }
