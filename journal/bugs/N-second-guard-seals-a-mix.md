@@ -13,8 +13,8 @@ Guards with different bases cannot share a replay. So `patch --recompute` of a b
 **A plain patch too.** The tester of guards, a model, read that a plain `patch` was not subject to this. On a real cluster it sealed 11 while another base's repair was stuck. Now every patch of a base holds the copies in its own entry, or is refused.
 It is also refused while the ledger does not answer, if a deployed candidate ever took that base's rows in this way.
 
-**Left.** If a stuck base has filled the ledger while another base's repair is under way, that repair and the patch wait for each other, until `waive` or more memory. The tester of guards, a model, showed it, and no fix was tried.
-`system-tests/known-issues/full_ledger_refuses_patch.py` is expected to fail.
+**A deadlock.** If a stuck base had filled the ledger while another base's repair was under way, that repair and the patch waited for each other. A full ledger holds back every owner that is ahead, and a repair ends only once its owner has caught up.
+Now an owner under a recompute is held back only by that recompute's own lanes. Freeing it altogether was the other way, but a recompute that waits for a stuck guard would then let it fill the ledger without bound. `FullLedgerRecomputeTest` has both cases.
 
 **Cost.** One more field in an order to the ledger, and that refusal, which lasts as long as the other repair.
 

@@ -79,7 +79,7 @@ final class Mover {
         BackupRecord.Start last = Json.decode(insist(ApiCall.to("/v1/backup")), BackupRecord.Start.class);
         append(
                 BackupFormat.frame(
-                        new BackupRecord.End(written.windows(), last.history().keptFromS())),
+                        new BackupRecord.End(written.windows(), last.history().kept(), false)),
                 written,
                 file);
         return file.bytes();

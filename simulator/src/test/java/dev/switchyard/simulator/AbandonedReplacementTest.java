@@ -77,7 +77,7 @@ class AbandonedReplacementTest {
         var reporter =
                 new ShardReporter(shard, shard.lead((entry, onDoubt) -> {}, epoch), (report, answered, failed) -> {
                     reports.add(report);
-                    answered.accept(new ShardReportReply(List.of(lane), List.of(), List.of(), epoch, 0));
+                    answered.accept(new ShardReportReply(List.of(lane), List.of(), List.of(), List.of(), epoch, 0));
                 });
         reporter.poll(0);
         reporter.poll(1000);

@@ -13,6 +13,7 @@ import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -298,9 +299,9 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
     }
 
     @Override
-    public void dropBefore(long sizeS, long startS) {
-        Window first = new Window(sizeS, Long.MIN_VALUE);
-        Window kept = new Window(sizeS, startS);
+    public void drop(WindowRun windows) {
+        Window first = new Window(windows.sizeS(), windows.fromS());
+        Window kept = new Window(windows.sizeS(), windows.toS());
         List<Bytes> dropped = scan(SealedKeys.header(first), SealedKeys.header(kept), Integer.MAX_VALUE);
         if (dropped.isEmpty()) {
             return; // Each range tombstone slows reads until it is compacted away.

@@ -16,6 +16,7 @@ import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -104,7 +105,7 @@ class RocksSealedStoreTest {
         }
         try (RocksSealedStore store = RocksSealedStore.open(root.resolve("live"), snapshot)) {
             long before = tableFiles();
-            store.dropBefore(60, NEXT_MINUTE.startS());
+            store.drop(new WindowRun(60, Long.MIN_VALUE, NEXT_MINUTE.startS()));
             assertThat(tableFiles()).isEqualTo(before - 1);
             assertThat(blocks(store, MINUTE, BucketSet.ALL)).isEmpty();
             for (Window window : List.of(HOUR, NEXT_MINUTE)) {
@@ -129,7 +130,7 @@ class RocksSealedStoreTest {
     @Test
     void droppingMinutesKeepsLaterMinutesAndAllHours() throws IOException {
         try (RocksSealedStore store = filled()) {
-            store.dropBefore(60, NEXT_MINUTE.startS());
+            store.drop(new WindowRun(60, Long.MIN_VALUE, NEXT_MINUTE.startS()));
             assertThat(store.header(MINUTE)).isNull();
             assertThat(blocks(store, MINUTE, BucketSet.ALL)).isEmpty();
             assertThat(blocks(store, NEXT_MINUTE, BucketSet.ALL)).hasSize(3);

@@ -180,7 +180,7 @@ public final class BackupCommand extends ClusterCommand {
             append(
                     new End(
                             written.windows(),
-                            api.get("/v1/backup", Start.class).history().keptFromS(),
+                            api.get("/v1/backup", Start.class).history().kept(),
                             leavesLate),
                     draft);
             if (BackupFile.carriesIdentities(start)) {
@@ -268,7 +268,7 @@ public final class BackupCommand extends ClusterCommand {
             }
             if (record instanceof Sealed sealed) {
                 Window window = sealed.header().window();
-                if (window.startS() >= now.history().keptFromS().getOrDefault(window.sizeS(), Long.MIN_VALUE)) {
+                if (now.history().kept().has(window)) {
                     append(sealed, draft);
                 }
             }

@@ -12,6 +12,7 @@ import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.backup.BackupRecord.Start;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.backup.KeptWindows;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.cluster.Retention;
@@ -257,7 +258,7 @@ class BackupCommandsTest {
         BackupFormat.writeFrame(start, out);
         BackupFormat.writeFrame(
                 new Sealed(new WindowHeader(window, 1, true, takenS, 1, 1, List.of(), Map.of()), List.of()), out);
-        BackupFormat.writeFrame(new End(1, Map.of()), out);
+        BackupFormat.writeFrame(new End(1, KeptWindows.ALL, false), out);
         return Files.write(dir.resolve("history.backup"), out.bytes().copy());
     }
 

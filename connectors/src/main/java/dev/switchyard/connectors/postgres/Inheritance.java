@@ -36,7 +36,7 @@ record Inheritance(History history, Settings settings) {
      */
     boolean keepsCopy(Window window, int sharedEras) {
         Era era = restoredBy(window);
-        boolean expired = window.startS() < history.keptFromS().getOrDefault(window.sizeS(), Long.MIN_VALUE);
+        boolean expired = !history.kept().has(window);
         return isIncomplete(window)
                 || (era != null && (expired || history.eras().indexOf(era) < sharedEras));
     }

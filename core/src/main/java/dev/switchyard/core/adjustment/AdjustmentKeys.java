@@ -17,6 +17,7 @@ public final class AdjustmentKeys {
     public static final byte[] DRAFTS = key('H');
     public static final byte[] ENDED_DRAFTS = key('J');
     public static final byte[] PUBLICATION = key('M');
+    public static final byte[] SPARED = key('K');
 
     // Release 0.4 wrote the first three, and the last says that they are converted.
     public static final byte[] OLDER_STALE = key('D');

@@ -13,6 +13,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.WindowRun;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -141,13 +142,18 @@ public sealed interface BackupRecord {
      *     and must not pass for empty
      * @param leavesLate whether the cluster's late list, which no backup holds, had events or could not be read
      */
-    record End(long windows, Map<Long, Long> keptFromS, boolean leavesLate) implements BackupRecord {
+    record End(
+            long windows,
+            Map<Long, Long> keptFromS,
+            boolean leavesLate,
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<WindowRun> spared)
+            implements BackupRecord {
         public End {
             keptFromS = Map.copyOf(keptFromS);
         }
 
-        public End(long windows, Map<Long, Long> keptFromS) {
-            this(windows, keptFromS, false);
+        public End(long windows, KeptWindows kept, boolean leavesLate) {
+            this(windows, kept.fromS(), leavesLate, kept.spared());
         }
     }
 }

@@ -1,5 +1,8 @@
 package dev.switchyard.core.backup;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.switchyard.protocol.WindowRun;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,14 +15,29 @@ import java.util.Map;
  * @param keptFromS by size, the start of the first window that retention had kept
  * @param unsealed how many windows had rows but were not sealed
  * @param foundedS the ledger's first tick; 0 in a backup from a release up to 0.3
+ * @param spared as in {@link KeptWindows}
  */
-public record History(List<Era> eras, long position, Map<Long, Long> keptFromS, int unsealed, long foundedS) {
+public record History(
+        List<Era> eras,
+        long position,
+        Map<Long, Long> keptFromS,
+        int unsealed,
+        long foundedS,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<WindowRun> spared) {
     public History {
         eras = List.copyOf(eras);
         keptFromS = Map.copyOf(keptFromS);
         if (eras.isEmpty()) {
             throw new IllegalArgumentException("a history needs an era");
         }
+    }
+
+    public History(List<Era> eras, long position, Map<Long, Long> keptFromS, int unsealed, long foundedS) {
+        this(eras, position, keptFromS, unsealed, foundedS, List.of());
+    }
+
+    public KeptWindows kept() {
+        return new KeptWindows(keptFromS, spared);
     }
 
     /** A cluster that is founded again from its charter keeps its id, but begins another history. */
@@ -37,7 +55,7 @@ public record History(List<Era> eras, long position, Map<Long, Long> keptFromS, 
     History withNewest(Era era) {
         List<Era> all = new ArrayList<>(eras);
         all.set(all.size() - 1, era);
-        return new History(all, position, keptFromS, unsealed, foundedS);
+        return new History(all, position, keptFromS, unsealed, foundedS, spared);
     }
 
     public Era newest() {

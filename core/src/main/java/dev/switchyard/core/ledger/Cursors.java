@@ -10,9 +10,9 @@ import java.util.List;
  *
  * @param timeS the ledger's log time; a lane that it does not know yet will start no earlier
  * @param busy the lanes whose commits it waits for, or will once an epoch takes effect, with their cursors
- * @param holdAfterS owners that have committed past this tick must wait, because the ledger is full
+ * @param heldBack the owners that are far ahead and must wait, because the ledger is full
  */
-public record Cursors(int partition, long timeS, List<Cursor> busy, long holdAfterS) {
+public record Cursors(int partition, long timeS, List<Cursor> busy, List<Lane> heldBack) {
     public record Cursor(Lane lane, long tickS) {
         void write(Encoder out) {
             lane.write(out).putVarint(tickS);
@@ -24,22 +24,20 @@ public record Cursors(int partition, long timeS, List<Cursor> busy, long holdAft
     }
 
     public void write(Encoder out) {
-        out.putVarint(partition).putVarint(timeS).putVarint(holdAfterS);
+        out.putVarint(partition).putVarint(timeS).putList(heldBack, lane -> lane.write(out));
         out.putList(busy, cursor -> cursor.write(out));
     }
 
     public static Cursors read(Decoder in) {
         int partition = in.getInt();
         long timeS = in.getVarint();
-        long holdAfterS = in.getVarint();
-        return new Cursors(partition, timeS, in.getList(Cursor::read), holdAfterS);
+        List<Lane> heldBack = in.getList(Lane::read);
+        return new Cursors(partition, timeS, in.getList(Cursor::read), heldBack);
     }
 
     /** The busy lanes whose workers should run. */
     public List<Cursor> toFeed() {
-        return busy.stream()
-                .filter(cursor -> cursor.lane.shadow() || cursor.tickS <= holdAfterS)
-                .toList();
+        return busy.stream().filter(cursor -> !heldBack.contains(cursor.lane)).toList();
     }
 
     /** The tick through which every owner has committed. */

@@ -13,6 +13,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 
 /** All that a group of the ledger does to keep a bad version's rows from sealing: it compares them, and replaces them. */
@@ -56,6 +57,10 @@ final class Guarding {
 
     Map<String, String> leastBuilds() {
         return replacements.leastBuilds();
+    }
+
+    OptionalLong recomputedThroughS(String version) {
+        return replacements.gatheredThroughS(version);
     }
 
     /** Takes any lane's rows for one window. */

@@ -9,6 +9,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param reports for the root of a sharded ledger
  * @param root for a shard: how far it may take each lane to have committed in all other shards
  * @param expire for each size, the first window that retention keeps
+ * @param spare windows that it keeps though they are earlier
  */
 public record LedgerEntry(
         long id,
@@ -29,7 +31,8 @@ public record LedgerEntry(
         List<Window> expire,
         @Nullable RestoreSlice restore,
         List<AdjustmentSlice> adjustments,
-        List<Revise> revisions) {
+        List<Revise> revisions,
+        List<WindowRun> spare) {
     private static final int FORMAT = 1;
 
     /** Adds the parts of a sharded ledger at the end. */
@@ -41,7 +44,7 @@ public record LedgerEntry(
     /** Its commits may count their events. */
     private static final int COUNTS_FORMAT = 4;
 
-    /** Adds the steps of corrections at the end. */
+    /** Adds the steps of corrections, and the windows to spare, at the end. */
     private static final int REVISIONS_FORMAT = 5;
 
     /** Without backfills or corrections. */
@@ -56,13 +59,27 @@ public record LedgerEntry(
         this(id, advance, commits, reports, root, expire, restore, List.of(), List.of());
     }
 
+    /** With no windows to spare. */
+    public LedgerEntry(
+            long id,
+            @Nullable Advance advance,
+            List<Commit> commits,
+            List<ShardReport> reports,
+            List<Cursors.Cursor> root,
+            List<Window> expire,
+            @Nullable RestoreSlice restore,
+            List<AdjustmentSlice> adjustments,
+            List<Revise> revisions) {
+        this(id, advance, commits, reports, root, expire, restore, adjustments, revisions, List.of());
+    }
+
     boolean movesCursors() {
         return advance != null || !commits.isEmpty() || !reports.isEmpty() || !root.isEmpty();
     }
 
     public Bytes encode() {
         Encoder out = new Encoder(64 + commits.stream().mapToInt(Commit::bytes).sum());
-        int format = !revisions.isEmpty()
+        int format = !revisions.isEmpty() || !spare.isEmpty()
                 ? REVISIONS_FORMAT
                 : commits.stream().anyMatch(commit -> !commit.counts().isEmpty())
                         ? COUNTS_FORMAT
@@ -86,7 +103,7 @@ public record LedgerEntry(
             out.putList(adjustments, slice -> slice.write(out));
         }
         if (format >= REVISIONS_FORMAT) {
-            out.putList(revisions, out::putJson);
+            out.putList(revisions, out::putJson).putList(spare, out::putJson);
         }
         return out.bytes();
     }
@@ -106,6 +123,8 @@ public record LedgerEntry(
                 format >= ADJUSTMENTS_FORMAT ? in.getList(AdjustmentSlice::read) : List.of();
         List<Revise> revisions =
                 format >= REVISIONS_FORMAT ? in.getList(step -> step.getJson(Revise.class)) : List.of();
-        return new LedgerEntry(id, advance, commits, reports, root, expire, restore, adjustments, revisions);
+        List<WindowRun> spare =
+                format >= REVISIONS_FORMAT ? in.getList(run -> run.getJson(WindowRun.class)) : List.of();
+        return new LedgerEntry(id, advance, commits, reports, root, expire, restore, adjustments, revisions, spare);
     }
 }

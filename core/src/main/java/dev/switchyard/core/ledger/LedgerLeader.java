@@ -5,6 +5,7 @@ import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -41,6 +42,7 @@ public final class LedgerLeader {
     private final ArrayDeque<Request> waiting = new ArrayDeque<>();
     private final Map<Long, Sent> inFlight = new LinkedHashMap<>();
     private List<Window> expire = List.of();
+    private List<WindowRun> spare = List.of();
     private List<Cursors.Cursor> root = List.of();
     private long nextId;
     private long heardS;
@@ -80,13 +82,16 @@ public final class LedgerLeader {
      */
     public void retain(Retention retention) {
         if (!state.isShard()) {
-            expire(state.reads().expiring(retention, heardS));
+            LedgerReads reads = state.reads();
+            List<Window> firstKept = reads.expiring(retention, heardS);
+            expire(firstKept, reads.toSpare(firstKept));
         }
     }
 
     /** The next entry carries it. */
-    void expire(List<Window> firstKept) {
+    void expire(List<Window> firstKept, List<WindowRun> toSpare) {
         expire = firstKept;
+        spare = toSpare;
     }
 
     /** Appends what is due. Call it after anything that changes the timeline or the log, and about once a second. */
@@ -144,10 +149,11 @@ public final class LedgerLeader {
                 expire,
                 all.slice(),
                 all.adjustments(),
-                all.revisions());
+                all.revisions(),
+                spare);
         log.append(entry.encode(), () -> doubt(id));
         root = List.of();
-        expire = List.of();
+        expire(List.of(), List.of());
     }
 
     void applied(long id) {

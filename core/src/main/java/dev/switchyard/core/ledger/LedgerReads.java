@@ -281,7 +281,7 @@ public final class LedgerReads {
     /** A log that the ledger has not yet heard of gets no lane to feed, and may trim nothing. */
     public Cursors cursors(int partition) {
         if (partition >= logs()) {
-            return new Cursors(partition, 0, List.of(), Long.MAX_VALUE);
+            return new Cursors(partition, 0, List.of(), List.of());
         }
         List<Cursors.Cursor> busy = new ArrayList<>();
         progress.lanes().forEach((lane, cursors) -> {
@@ -291,7 +291,21 @@ public final class LedgerReads {
                 busy.add(new Cursors.Cursor(lane, cursorS));
             }
         });
-        return new Cursors(partition, progress.timeS(), busy, holdAfterS());
+        long holdAfterS = holdAfterS();
+        List<Lane> heldBack = holdAfterS == Long.MAX_VALUE
+                ? List.of()
+                : busy.stream()
+                        .filter(cursor ->
+                                !cursor.lane().shadow() && cursor.tickS() > holdAfterS && !isAwaitedByRecompute(cursor))
+                        .map(Cursors.Cursor::lane)
+                        .toList();
+        return new Cursors(partition, progress.timeS(), busy, heldBack);
+    }
+
+    /** A recompute ends only once its owner has caught up, and the patch that would free the ledger may wait for that end. */
+    private boolean isAwaitedByRecompute(Cursors.Cursor owner) {
+        return guarding.recomputedThroughS(owner.lane().version()).stream()
+                .anyMatch(throughS -> owner.tickS() <= throughS + LEAD_FLUSHES * settings.flushS());
     }
 
     /** Windows pile up only because some cursor lags. That one is never held, so whatever frees it frees them all. */
@@ -319,8 +333,15 @@ public final class LedgerReads {
         return retention.windowsS().entrySet().stream()
                 .map(keep -> Window.containing(
                         keep.getKey(), archive.sealingTimes.sealedByS(nowS - keep.getValue()) - sealDelayS))
-                .filter(first -> first.startS() > 0
-                        && !archive.isExpired(new Window(first.sizeS(), first.startS() - first.sizeS())))
+                .filter(first -> first.startS() > Math.max(0, archive.kept().fromS(first.sizeS())))
+                .toList();
+    }
+
+    /** A period is billed from the parts of an incomplete window, so those last as long as it does. */
+    List<WindowRun> toSpare(List<Window> firstKept) {
+        long fromS = archive.kept().fromS(settings.largestS());
+        return firstKept.stream()
+                .flatMap(first -> restoration.partsOfIncomplete(first.sizeS(), fromS))
                 .toList();
     }
 

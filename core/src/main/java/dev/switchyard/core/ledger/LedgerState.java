@@ -133,7 +133,7 @@ public final class LedgerState {
             archive.sealingTimes.note(progress.sealedThroughS(), timeS());
             shadows.settle(timeS(), progress.routing(), progress::isFinal, progress::lowestS);
         }
-        entry.expire().forEach(book::expireBefore);
+        entry.expire().forEach(first -> book.expireBefore(first, entry.spare()));
         // A backup's adjustments come first, so others wait, and are offered again.
         if (!restoration.isAwaited()) {
             entry.adjustments().forEach(revisions::take);

@@ -17,6 +17,7 @@ import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -228,14 +229,25 @@ final class Replacements {
         return carriedOut;
     }
 
+    /** The tick through which the version's recompute has all its rows; empty if it has no recompute. */
+    OptionalLong gatheredThroughS(String version) {
+        return Stream.ofNullable(underWay.get(version))
+                .flatMap(this::sources)
+                .mapToLong(progress::lowestS)
+                .min();
+    }
+
     private boolean hasAllRows(Replacement replacement) {
+        return sources(replacement).allMatch(lane -> progress.lowestHereS(lane) >= replacement.order.atS());
+    }
+
+    private Stream<Lane> sources(Replacement replacement) {
         LedgerOrder order = replacement.order;
         Stream<Lane> guards = guarded.guardsOf(order.version()).stream()
                 .filter(order::follows)
                 .map(GuardTerms::baseLane);
         return Stream.concat(Stream.of(Lane.owner(order.version()), replacement.replayLane()), guards)
-                .filter(progress.lanes()::containsKey)
-                .allMatch(lane -> progress.lowestHereS(lane) >= order.atS());
+                .filter(progress.lanes()::containsKey);
     }
 
     private void replaceAll(Replacement replacement) {

@@ -22,12 +22,14 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,6 +112,23 @@ final class Restoration {
             return Origin.INCOMPLETE;
         }
         return era == null ? Origin.OWN : Origin.RESTORED;
+    }
+
+    /** The windows of one size that lie in an incomplete one of the largest, from that time on. */
+    Stream<WindowRun> partsOfIncomplete(long sizeS, long fromS) {
+        List<Era> eras = eras();
+        Stream.Builder<WindowRun> parts = Stream.builder();
+        for (int i = 0; i < eras.size(); i++) {
+            Era era = eras.get(i);
+            long nextFromS = i + 1 < eras.size() ? eras.get(i + 1).completeFromS() : completeFromS();
+            if (nextFromS != era.completeFromS() && sizeS < settings.largestS()) {
+                long firstS = firstUnsealedS(settings.largestS(), Math.min(era.timeS(), era.sealedThroughS()));
+                long untilS =
+                        Window.containing(settings.largestS(), nextFromS - 1).endS();
+                parts.add(new WindowRun(sizeS, Math.max(firstS, fromS), untilS));
+            }
+        }
+        return parts.build();
     }
 
     long inheritedPosition() {
@@ -196,8 +215,9 @@ final class Restoration {
                         + " events, or could not be read; send the rest with drop_late=true to give them up");
             }
             end.keptFromS()
-                    .forEach((sizeS, startS) ->
-                            archive.dropBefore(new Window(sizeS, Math.min(startS, firstUnsealedS(sizeS)))));
+                    .forEach((sizeS, startS) -> archive.dropBefore(
+                            new Window(sizeS, Math.min(startS, firstUnsealedS(sizeS, progress.firstTickS()))),
+                            end.spared()));
             Start start = parser.start();
             if (start != null && !progress.group().isLedgerShard()) {
                 revisions.restore(start.inherited());
@@ -253,8 +273,8 @@ final class Restoration {
         return Math.min(newestEventS, acceptableThroughS());
     }
 
-    private long firstUnsealedS(long sizeS) {
-        return Window.containing(sizeS, progress.firstTickS() - Math.max(settings.latenessS(), settings.graceS()))
+    private long firstUnsealedS(long sizeS, long timeS) {
+        return Window.containing(sizeS, timeS - Math.max(settings.latenessS(), settings.graceS()))
                 .startS();
     }
 

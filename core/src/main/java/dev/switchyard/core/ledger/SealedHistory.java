@@ -1,7 +1,9 @@
 package dev.switchyard.core.ledger;
 
+import dev.switchyard.core.adjustment.AdjustmentKeys;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord.Sealed;
+import dev.switchyard.core.backup.KeptWindows;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
@@ -15,7 +17,9 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -31,8 +35,7 @@ final class SealedHistory {
 
     private final SealedStore store;
 
-    /** By size, the start of the first window that is kept. */
-    private volatile Map<Long, Long> keptFromS = Map.of();
+    private volatile KeptWindows kept = KeptWindows.ALL;
 
     SealedHistory(SealedStore store) {
         this.store = store;
@@ -63,19 +66,21 @@ final class SealedHistory {
     }
 
     /** The mark moves first, so a reader that looks at it last never takes a deleted window for an empty one. */
-    void dropBefore(Window first) {
-        Map<Long, Long> marks = new TreeMap<>(keptFromS);
-        marks.merge(first.sizeS(), first.startS(), Math::max);
-        keptFromS = marks;
-        store.dropBefore(first.sizeS(), first.startS());
+    void dropBefore(Window first, List<WindowRun> toSpare) {
+        KeptWindows before = kept;
+        kept = before.from(first, toSpare);
+        if (!kept.spared().equals(before.spared())) {
+            store.adjustments().put(AdjustmentKeys.SPARED, Json.encode(kept.spared()));
+        }
+        kept.expired(first.sizeS()).forEach(store::drop);
     }
 
     boolean isExpired(Window window) {
-        return window.startS() < keptFromS.getOrDefault(window.sizeS(), Long.MIN_VALUE);
+        return !kept.has(window);
     }
 
-    Map<Long, Long> keptFromS() {
-        return keptFromS;
+    KeptWindows kept() {
+        return kept;
     }
 
     /** Null if the window has no rows. */
@@ -140,7 +145,8 @@ final class SealedHistory {
     }
 
     void write(Encoder out) {
-        out.putList(keptFromS.entrySet(), kept -> out.putVarint(kept.getKey()).putSigned(kept.getValue()));
+        out.putList(
+                kept.fromS().entrySet(), mark -> out.putVarint(mark.getKey()).putSigned(mark.getValue()));
     }
 
     void read(Decoder in) {
@@ -148,6 +154,7 @@ final class SealedHistory {
         for (int left = in.getInt(); left > 0; left--) {
             marks.put(in.getVarint(), in.getSigned());
         }
-        keptFromS = marks;
+        Bytes spared = store.adjustments().get(AdjustmentKeys.SPARED);
+        kept = new KeptWindows(marks, spared.isEmpty() ? List.of() : List.of(Json.decode(spared, WindowRun[].class)));
     }
 }

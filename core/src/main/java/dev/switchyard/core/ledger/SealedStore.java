@@ -7,6 +7,7 @@ import dev.switchyard.core.spill.Source;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +42,7 @@ public interface SealedStore {
     /** The headers of the stored windows whose position is above this one, in order of position. */
     List<Bytes> headersAfter(long position, int limit);
 
-    /** Deletes the windows of one size that start before this time. */
-    void dropBefore(long sizeS, long startS);
+    void drop(WindowRun windows);
 
     /** Where adjustments are kept. A snapshot holds them with the windows. */
     SortedStore adjustments();

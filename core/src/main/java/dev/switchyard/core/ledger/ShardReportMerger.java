@@ -59,13 +59,14 @@ final class ShardReportMerger {
                         lane.getValue().lowestS(shard),
                         lane.getValue().lowestS()))
                 .toList();
-        List<Window> firstKept = archive.keptFromS().entrySet().stream()
+        List<Window> firstKept = archive.kept().fromS().entrySet().stream()
                 .map(kept -> new Window(kept.getKey(), kept.getValue()))
                 .toList();
         return new ShardReportReply(
                 lanes,
                 shadows.awaitedFrom(shard),
                 firstKept,
+                archive.kept().spared(),
                 progress.routing().newestNumber(),
                 guarding.newestFinding(shard));
     }

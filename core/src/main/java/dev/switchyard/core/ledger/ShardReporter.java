@@ -60,6 +60,6 @@ public final class ShardReporter {
                 .map(each -> new Cursors.Cursor(each.lane(), Math.max(0, each.everywhereS() - STAY_BEHIND_S)))
                 .toList());
         // Never ahead of the root, or a backup could take a deleted window for one without rows.
-        leader.expire(newest.firstKept());
+        leader.expire(newest.firstKept(), newest.spared());
     }
 }

@@ -27,6 +27,7 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -180,10 +181,12 @@ final class WindowBook {
         return traffic.byBucket();
     }
 
-    void expireBefore(Window first) {
+    void expireBefore(Window first, List<WindowRun> toSpare) {
         Window last = new Window(first.sizeS(), first.startS() - first.sizeS());
-        if (settings.sealsAtS(last) <= progress.allSealedS() && !archive.isExpired(last) && !restoration.isAwaited()) {
-            archive.dropBefore(first);
+        if (settings.sealsAtS(last) <= progress.allSealedS()
+                && first.startS() > archive.kept().fromS(first.sizeS())
+                && !restoration.isAwaited()) {
+            archive.dropBefore(first, toSpare);
         }
     }
 
@@ -313,7 +316,13 @@ final class WindowBook {
         }
         List<Era> eras = new ArrayList<>(restoration.eras());
         eras.add(progress.era(restoration.completeFromS()));
-        return new History(eras, position, archive.keptFromS(), live.size(), progress.firstTickS());
+        return new History(
+                eras,
+                position,
+                archive.kept().fromS(),
+                live.size(),
+                progress.firstTickS(),
+                archive.kept().spared());
     }
 
     /** One frame, then one for each live window. */

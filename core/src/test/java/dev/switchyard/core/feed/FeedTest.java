@@ -97,7 +97,7 @@ class FeedTest {
                 0,
                 NOW_S,
                 lanes.stream().map(lane -> new Cursors.Cursor(lane, NOW_S)).toList(),
-                Long.MAX_VALUE);
+                List.of());
         LaneFeeders feeders = new LaneFeeders(0, around, around);
         feeders.answered(cursors, List.of());
         assertThat(opened).containsOnlyKeys(lanes.subList(0, 2));

@@ -10,6 +10,7 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.storage.RocksSealedStore;
 import java.nio.file.Path;
@@ -89,12 +90,13 @@ final class WriteBehindStore implements SealedStore, AutoCloseable {
     }
 
     @Override
-    public void dropBefore(long sizeS, long startS) {
-        if (unstored.keySet().stream().anyMatch(window -> window.sizeS() == sizeS && window.startS() < startS)) {
+    public void drop(WindowRun windows) {
+        if (unstored.keySet().stream()
+                .anyMatch(window -> window.sizeS() == windows.sizeS() && window.startS() < windows.toS())) {
             drain();
         }
         awaitSnapshot();
-        store.dropBefore(sizeS, startS);
+        store.drop(windows);
     }
 
     @Override

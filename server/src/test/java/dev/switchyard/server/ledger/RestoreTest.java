@@ -10,6 +10,7 @@ import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.backup.BackupRecord.Start;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.backup.KeptWindows;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.backup.UnrecordedHolds;
@@ -312,6 +313,46 @@ class RestoreTest {
     }
 
     @Test
+    void theMinutesOfAnIncompleteHourOutlastTheirRetentionAlsoInTheNextCluster() throws IOException {
+        Window ofWholeHour = new Window(60, HOUR_S - 60);
+        Window own = new Window(60, HOUR_S + 1860);
+        Window ofNextHour = new Window(60, HOUR.endS());
+        Ledger lost = new Ledger(SETTINGS, false, "v1", ofWholeHour.startS());
+        List.of(ofWholeHour, MINUTE).forEach(lost::count);
+        lost.runUntil(HOUR_S + 1200);
+        Ledger second = new Ledger(SETTINGS, true, "v1", HOUR_S + 1800);
+        second.restore(lost.backup(), false);
+        List.of(own, ofNextHour).forEach(second::count);
+        second.runUntil(HOUR_S + 5000);
+        for (long afterS = 0; afterS < 7200; afterS += 600) {
+            second.runUntil(HOUR_S + DAY_S + afterS);
+            second.retain(second.timeline);
+            second.restart();
+        }
+        Ledger third = new Ledger(SETTINGS, true, "v1", HOUR_S + 2 * DAY_S);
+        third.restore(second.backup(), false);
+        third.runUntil(HOUR_S + 4 * DAY_S);
+        third.retain(third.timeline);
+
+        for (Ledger ledger : List.of(second, third)) {
+            assertThat(List.of(MINUTE, own))
+                    .allSatisfy(part -> assertThat(ledger.read(part).totals()).hasSize(20));
+            assertThat(List.of(ofWholeHour, ofNextHour))
+                    .allMatch(other -> ledger.read(other).expired() && ledger.store.header(other) == null);
+        }
+    }
+
+    @Test
+    void aMinuteThatHadExpiredBeforeItsHourBecameIncompleteNeverPassesForEmpty() {
+        List<WindowRun> hour = List.of(new WindowRun(60, HOUR_S, HOUR.endS()));
+        Window next = new Window(60, MINUTE.endS());
+
+        KeptWindows kept = KeptWindows.ALL.from(next, List.of()).from(new Window(60, HOUR_S + DAY_S), hour);
+
+        assertThat(List.of(MINUTE, next)).map(kept::has).containsExactly(false, true);
+    }
+
+    @Test
     void aRestoreThatAnEarlierReleaseLoggedStillCountsFromTheFounding() throws IOException {
         Ledger standby = new Ledger(SETTINGS, true, "v2", HOUR_S + 7200);
         standby.runUntil(HOUR_S + DAY_S);
@@ -373,7 +414,7 @@ class RestoreTest {
     private static byte[] withoutWindows(Start start) {
         Encoder out = new Encoder().putRaw(BackupFormat.preamble());
         BackupFormat.writeFrame(start, out);
-        BackupFormat.writeFrame(new End(0, Map.of()), out);
+        BackupFormat.writeFrame(new End(0, KeptWindows.ALL, false), out);
         return out.bytes().copy();
     }
 
@@ -669,7 +710,7 @@ class RestoreTest {
                 BackupFormat.writeFrame(new BackupRecord.Adjusted(backfill), out);
             }
             out.putRaw(state.reads().backupFrames(0, history.position()).get());
-            BackupFormat.writeFrame(new End(store.headersAfter(0, 100).size(), history.keptFromS(), leavesLate), out);
+            BackupFormat.writeFrame(new End(store.headersAfter(0, 100).size(), history.kept(), leavesLate), out);
             return out.bytes().copy();
         }
 

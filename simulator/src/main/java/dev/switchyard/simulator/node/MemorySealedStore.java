@@ -9,6 +9,7 @@ import dev.switchyard.core.spill.Source;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +90,9 @@ public final class MemorySealedStore implements SealedStore {
     }
 
     @Override
-    public void dropBefore(long sizeS, long startS) {
-        windows.keySet().removeIf(window -> window.sizeS() == sizeS && window.startS() < startS);
+    public void drop(WindowRun run) {
+        windows.keySet()
+                .removeIf(window ->
+                        window.sizeS() == run.sizeS() && window.startS() >= run.fromS() && window.startS() < run.toS());
     }
 }
