@@ -11,7 +11,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.switchyard</groupId>
-      <artifactId>switchyard-core</artifactId>
+      <artifactId>switchyard-storage</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -23,10 +23,7 @@ public final class LaterChanges {
                 || !known.ordersAfter(known.lastEpochOf(terms), LedgerOrder.Kind.FENCE, terms.candidate())
                         .isEmpty();
         // The upgrade from release 0.3 fences old patches too, so for its guards a fence alone proves nothing.
-        return hasMovedOn(rebuilt && (terms.ofBase() || trailHasPatch()));
-    }
-
-    private boolean hasMovedOn(boolean rebuilt) {
+        rebuilt = rebuilt && (terms.ofBase() || trailHasPatch());
         Build own = state.config.builds().get(terms.candidate());
         Build base = state.config.builds().get(terms.base());
         if (own == null || (base != null && VersionRules.sameCode(base, own))) {

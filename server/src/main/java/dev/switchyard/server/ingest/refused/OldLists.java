@@ -1,5 +1,6 @@
 package dev.switchyard.server.ingest.refused;
 
+import dev.switchyard.conversion.refused.OldStore;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.core.refusal.RefusalList;
@@ -33,9 +34,6 @@ import org.slf4j.LoggerFactory;
 /** Hands the lists that a release up to 0.4 left on this node to the logs, and then deletes them. */
 final class OldLists implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(OldLists.class);
-
-    /** That of release 0.4. A cluster with a later charter has never had such lists. */
-    private static final int LAST_OLD_CHARTER = 3;
 
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
     private static final long RETRY_MS = 1_000;
@@ -76,7 +74,7 @@ final class OldLists implements AutoCloseable {
     /** The members that may still have refusals which no log has. */
     CompletableFuture<List<String>> holders() {
         List<CompletableFuture<Stream<String>>> asked = members.get().stream()
-                .filter(member -> config.charter().format() <= LAST_OLD_CHARTER)
+                .filter(member -> config.charter().predatesClusterVersions())
                 .map(member -> peers.call(member.peerAddress(), IngestProtocol.AWAIT_OLD_REFUSALS, TIMEOUT, Bytes.EMPTY)
                         .handle((done, failure) -> failure == null ? Stream.<String>of() : Stream.of(member.name())))
                 .toList();
@@ -117,10 +115,10 @@ final class OldLists implements AutoCloseable {
         Folders.delete(rename(folder, "moved"));
     }
 
-    private void send(RefusalList list, List<RefusalPage.Entry> page) throws ExecutionException, InterruptedException {
+    private void send(RefusalList list, List<OldStore.Entry> page) throws ExecutionException, InterruptedException {
         Partitioner partitioner = config.charter().settings().partitioner().withLogs(logs.getAsInt());
         Map<Integer, List<Refusal>> byLog = new HashMap<>();
-        for (RefusalPage.Entry entry : page) {
+        for (OldStore.Entry entry : page) {
             // A backfill looks for a late event in its own log.
             int log = entry.refusal().isLate()
                     ? partitioner.log(entry.refusal().decoded())

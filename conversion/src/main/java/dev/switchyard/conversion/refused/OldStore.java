@@ -1,4 +1,4 @@
-package dev.switchyard.server.ingest.refused;
+package dev.switchyard.conversion.refused;
 
 import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.protocol.Amount;
@@ -20,8 +20,8 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
 
-/** Reads one list as releases up to 0.4 kept it on each node: in RocksDB, by {@link RefusalKeys key}, after some markers. */
-final class OldStore {
+/** Reads one list as releases up to 0.4 kept it on each node: in RocksDB, by the same keys as today, after some markers. */
+public final class OldStore {
     private static final int FORMAT = 3;
 
     /** Has only a time and an event, which was too late. */
@@ -30,25 +30,28 @@ final class OldStore {
     private static final byte MARKER_TAG = 0;
     private static final int PAGE_BYTES = 4 << 20;
 
-    interface Pages {
-        void take(List<RefusalPage.Entry> entries) throws ExecutionException, InterruptedException;
+    public record Entry(byte[] key, Refusal refusal) {}
+
+    public interface Pages {
+        void take(List<Entry> entries) throws ExecutionException, InterruptedException;
     }
 
     private OldStore() {}
 
     /** Returns how many refusals the store had not kept. */
-    static long readAll(Path folder, Pages pages) throws RocksDBException, ExecutionException, InterruptedException {
+    public static long readAll(Path folder, Pages pages)
+            throws RocksDBException, ExecutionException, InterruptedException {
         RocksDB.loadLibrary();
         try (Options options = new Options().setCompactionStyle(CompactionStyle.FIFO);
                 RocksDB db = RocksDB.openReadOnly(options, folder.toString());
                 RocksIterator cursor = db.newIterator()) {
             long dropped = readMarkers(cursor);
             while (cursor.isValid()) {
-                List<RefusalPage.Entry> page = new ArrayList<>();
+                List<Entry> page = new ArrayList<>();
                 for (int bytes = 0; cursor.isValid() && bytes < PAGE_BYTES; cursor.next()) {
                     byte[] key = cursor.key();
                     byte[] value = cursor.value();
-                    page.add(new RefusalPage.Entry(key, decode(key, value)));
+                    page.add(new Entry(key, decode(key, value)));
                     bytes += key.length + value.length;
                 }
                 pages.take(page);
@@ -72,7 +75,7 @@ final class OldStore {
         return trimmed + skipped;
     }
 
-    static boolean isDamage(Exception failure) {
+    public static boolean isDamage(Exception failure) {
         return DamageException.isDamage(failure)
                 || (failure instanceof RocksDBException rocks
                         && rocks.getStatus() != null
