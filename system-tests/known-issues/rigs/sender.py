@@ -24,6 +24,7 @@ class Sender(threading.Thread):
         super().__init__(daemon=True)
         self.cluster, self.nodes = cluster, nodes
         self.counts, self.longest_s, self.going = collections.Counter(), 0, True
+        self.lately_s = 0  # The longest since a caller reset it.
 
     def run(self):
         turn = 0
@@ -34,6 +35,7 @@ class Sender(threading.Thread):
                 time.sleep(0.01)
             self.counts[int(began) // WINDOW_S * WINDOW_S] += len(events)
             self.longest_s = max(self.longest_s, time.time() - began)
+            self.lately_s = max(self.lately_s, time.time() - began)
 
     def counted(self, turn, events):
         nodes = self.nodes()

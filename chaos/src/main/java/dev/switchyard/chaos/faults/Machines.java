@@ -12,6 +12,12 @@ public interface Machines {
     /** Does nothing if it runs. */
     void start(String node, Duration clockOffset);
 
+    /** Chooses what its next start runs: this release, or the one that the cluster is upgraded from. */
+    void install(String node, boolean thisRelease);
+
+    /** With SIGTERM. */
+    void stop(String node);
+
     void kill(String node);
 
     void killAll();

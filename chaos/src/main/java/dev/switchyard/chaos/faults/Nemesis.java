@@ -10,6 +10,7 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.control.leader.Status;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.GroupId;
 import java.io.IOException;
 import java.time.Duration;
@@ -47,6 +48,7 @@ public final class Nemesis {
     private final History history;
     private final Clients clients;
     private final SplittableRandom random;
+    private final SplittableRandom releases;
 
     public Nemesis(Machines machines, Wires wires, Endpoints endpoints, History history, Clients clients, long seed) {
         this.machines = machines;
@@ -55,6 +57,7 @@ public final class Nemesis {
         this.history = history;
         this.clients = clients;
         random = new SplittableRandom(seed);
+        releases = new SplittableRandom(seed);
         disks = new Disks(machines, random.split());
         badUsers = new BadUsers(endpoints, new SplittableRandom(seed));
     }
@@ -83,6 +86,43 @@ public final class Nemesis {
                 return;
             }
         }
+    }
+
+    /** Takes one node at a time to this release, back and forward again, each by a stop or a kill, and then finalizes. */
+    public void upgrade(Consumer<String> notes) throws InterruptedException {
+        long beginUs = history.nowUs();
+        boolean done = roll(true, notes)
+                && roll(false, notes)
+                && roll(true, notes)
+                && await(status -> command(new Command.FinalizeUpgrade(ClusterVersion.NEWEST)));
+        if (done) {
+            notes.accept("The cluster is at version " + ClusterVersion.NEWEST + ".");
+            hold();
+        } else {
+            history.add(new Entry.Surprise(history.since(beginUs), 0, "the upgrade did not get through"));
+        }
+    }
+
+    private boolean roll(boolean forward, Consumer<String> notes) throws InterruptedException {
+        for (String node : machines.names()) {
+            long beginUs = history.nowUs();
+            boolean kills = releases.nextBoolean();
+            String what = (forward ? "upgrade" : "downgrade") + (kills ? " by a kill on " : " on ") + node;
+            notes.accept(Instant.ofEpochMilli(beginUs / 1000) + " " + what);
+            if (kills) {
+                machines.kill(node);
+            } else {
+                machines.stop(node);
+            }
+            machines.install(node, forward);
+            machines.start(node, Duration.ZERO);
+            Thread.sleep(NodeReports.DOWN_AFTER_MS); // Until then, status may speak of the process that has ended.
+            history.add(new Entry.Fault(history.since(beginUs), what));
+            if (!await(Status::caughtUp)) {
+                return false;
+            }
+        }
+        return true;
     }
 
     private void inflict(Fault fault, String node) throws IOException, InterruptedException {
@@ -154,6 +194,7 @@ public final class Nemesis {
     private void restart(String node, Action whileDown) throws IOException, InterruptedException {
         machines.kill(node);
         whileDown.run();
+        machines.install(node, releases.nextBoolean());
         machines.start(node, Duration.ZERO);
     }
 

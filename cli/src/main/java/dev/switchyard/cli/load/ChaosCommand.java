@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -75,6 +76,13 @@ public final class ChaosCommand implements Subcommand {
             description = "Default: all of ${COMPLETION-CANDIDATES}.")
     private @Nullable List<Fault> faults;
 
+    @Option(
+            names = "--upgrade-from",
+            paramLabel = "FOLDER",
+            description =
+                    "An unpacked release, 0.5 or later, that the cluster begins with. Faults restart nodes with either release, and a rolling upgrade follows them.")
+    private @Nullable Path previous;
+
     @Option(names = "--nodes", paramLabel = "N", description = "Of its own cluster. Default: 4.")
     private int nodes = 4;
 
@@ -102,8 +110,9 @@ public final class ChaosCommand implements Subcommand {
             throw Failure.wrongCall("--rate is 1 to " + MAX_RATE + ", and --nodes at most " + MAX_NODES
                     + ". For more traffic, also run `switchyard load`");
         }
-        if (cluster.isGiven() && faults != null) {
-            throw Failure.wrongCall("--faults is only for a cluster of its own; leave out --dir and --url");
+        if (cluster.isGiven() && (faults != null || previous != null)) {
+            throw Failure.wrongCall((faults != null ? "--faults" : "--upgrade-from")
+                    + " is only for a cluster of its own; leave out --dir and --url");
         }
         Report report = earlier != null ? Checker.check(History.read(earlier)) : recordAndCheck();
         out.result(report, report.describe());
@@ -135,16 +144,24 @@ public final class ChaosCommand implements Subcommand {
         Settings settings =
                 Settings.of(List.of(2L, 6L), 12, 3, 1, nodes).withSpread(1).withLedgerShards(seed % 2 == 0 ? nodes : 1);
         ClusterSpec spec = new ClusterSpec(nodes, firstPort, settings, RETENTION, false);
+        InstalledReleases releases = new InstalledReleases(previous);
         try (Wires wires = new Wires(ClusterSpec.members(nodes, firstPort));
                 ScratchCluster own = new ScratchCluster(
                         ScratchCluster.defaultParent(),
                         out::note,
-                        node -> List.of(wires.optionFor(node), QUICK_START, "-XX:+UseSerialGC"))) {
+                        node -> Stream.concat(
+                                        Stream.of(wires.optionFor(node), QUICK_START, "-XX:+UseSerialGC"),
+                                        releases.javaOptions(node).stream())
+                                .toList())) {
             own.up(spec);
             try (History history = new History(file);
                     Clients clients = new Clients(own.nodes.endpoint(), history, seed, rate, commands)) {
-                new Nemesis(new LocalMachines(own.nodes), wires, own.nodes.endpoint(), history, clients, seed)
-                        .run(Objects.requireNonNullElse(faults, List.of(Fault.values())), duration, out::note);
+                Nemesis nemesis = new Nemesis(
+                        new LocalMachines(own.nodes, releases), wires, own.nodes.endpoint(), history, clients, seed);
+                nemesis.run(Objects.requireNonNullElse(faults, List.of(Fault.values())), duration, out::note);
+                if (previous != null) {
+                    nemesis.upgrade(out::note);
+                }
                 finish(clients);
             }
             Report report = Checker.check(History.read(file));

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.OptionalLong;
 
 /** A local cluster, as the target of faults. */
-record LocalMachines(LocalCluster cluster) implements Machines {
+record LocalMachines(LocalCluster cluster, InstalledReleases releases) implements Machines {
     @Override
     public List<String> names() {
         return cluster.names();
@@ -19,6 +19,16 @@ record LocalMachines(LocalCluster cluster) implements Machines {
         if (cluster.pid(node).isEmpty()) {
             cluster.start(node, clockOffset);
         }
+    }
+
+    @Override
+    public void install(String node, boolean thisRelease) {
+        releases.install(node, thisRelease);
+    }
+
+    @Override
+    public void stop(String node) {
+        cluster.stop(node);
     }
 
     @Override

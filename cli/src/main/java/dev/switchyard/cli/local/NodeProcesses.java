@@ -74,8 +74,9 @@ final class NodeProcesses {
         command.add("-Xmx" + heapMib(nodes) + "m");
         command.add("-D" + IdentityRoom.NEIGHBOURS_PROPERTY + "=" + nodes);
         command.addAll(words(System.getenv().getOrDefault("SWITCHYARD_JAVA_OPTS", "")));
-        command.addAll(javaOptions);
-        command.addAll(List.of("-cp", classPath(), Switchyard.class.getName(), "node"));
+        command.addAll(List.of("-cp", classPath()));
+        command.addAll(javaOptions); // They may name another class path.
+        command.addAll(List.of(Switchyard.class.getName(), "node"));
         command.addAll(arguments);
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectInput(new File("/dev/null"))
