@@ -25,15 +25,6 @@ public final class EventData {
     private final int openingBytes = json.size();
     private @Nullable String problem;
 
-    /** Those of all members but the last, whose value may not have ended. */
-    private final Encoder cuts = new Encoder();
-
-    private int leadFrom;
-    private int valueFrom;
-
-    /** Whether a value may be an object, or is too long for a cut. A node then finds the cuts itself. */
-    private boolean uncut;
-
     private String[] keys = new String[8];
     private int keyCount;
     private final BiConsumer<@Nullable String, @Nullable Object> noteKey = this::note;
@@ -41,9 +32,7 @@ public final class EventData {
     public EventData clear() {
         json.truncate(openingBytes);
         problem = null;
-        cuts.truncate(0);
-        leadFrom = 0;
-        uncut = false;
+
         return this;
     }
 
@@ -109,7 +98,7 @@ public final class EventData {
         } else {
             try {
                 member(key).raw(Json.encode(value));
-                uncut = true;
+
             } catch (UncheckedIOException e) {
                 problem = "data cannot be written as JSON: " + e.getMessage();
             }
@@ -121,18 +110,10 @@ public final class EventData {
             problem = "data has a member named value; give it as the event's value instead";
         }
         if (!isEmpty()) {
-            cutLast();
-            leadFrom = json.size();
+
             json.raw(',');
         }
-        valueFrom = json.quoted(key).raw(':').size();
-        return json;
-    }
-
-    private void cutLast() {
-        int cut = EventFormat.cut(valueFrom - leadFrom, json.size() - valueFrom);
-        uncut |= cut < 0 || cuts.size() == EventFormat.MAX_CUTS * EventFormat.CUT_BYTES;
-        cuts.putMedium(cut);
+        return json.quoted(key).raw(':');
     }
 
     private boolean isEmpty() {
@@ -148,17 +129,14 @@ public final class EventData {
         if (problem != null) {
             throw new IllegalArgumentException(problem);
         }
-        int cutsLength = 0;
+
         if (trueTime != null) {
             writeWithTime(out, trueTime);
         } else if (!isEmpty()) {
             requireFits(json.size() + CLOSING_BYTES);
             out.putRaw(json.array(), 0, json.size()).putByte('}').putByte('}');
-            cutLast();
-            cutsLength = uncut ? 0 : cuts.size();
-            cuts.truncate(cuts.size() - EventFormat.CUT_BYTES); // The next event may have more members.
         }
-        event.end(out, cuts.array(), cutsLength);
+        event.end(out);
     }
 
     private void writeWithTime(Encoder out, String trueTime) {

@@ -3,6 +3,7 @@ package dev.switchyard.routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.UsedPieces;
 import dev.switchyard.protocol.Verdict;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,13 +30,18 @@ final class Chunk {
     /** The turns that it waits for, each until that is settled or these contests are decided. */
     Map<Repeats.Turn, List<Contest>> awaited = Map.of();
 
-    private final List<Piece> pieces = new ArrayList<>();
+    private final List<Slots> stretches = new ArrayList<>();
     private byte[] array;
     private int size;
     private int count;
 
+    /** Null unless some rests may be packed. */
+    private @Nullable UsedPieces used;
+
+    private @Nullable Bytes run;
+
     /** Slots of a delivery that follow one another. */
-    private record Piece(Delivery delivery, int slot, int count) {}
+    private record Slots(Delivery delivery, int slot, int count) {}
 
     Chunk(long sequence, long createdMs, byte[] array) {
         this.sequence = sequence;
@@ -47,6 +53,21 @@ final class Chunk {
     void add(Split split, int from, int to) {
         int at = append(split.delivery, from, to - from, split.offsets[to] - split.offsets[from]);
         split.copy(from, to, array, at);
+        if (split.pieces != null) {
+            used = used == null ? new UsedPieces(split.pieces) : used;
+            split.notePieces(from, to, used);
+        }
+    }
+
+    /** A run has the pieces of one table. */
+    boolean canTake(Split split) {
+        return used == null || split.pieces == null || used.isOf(split.pieces);
+    }
+
+    private Chunk emptyPart() {
+        Chunk part = new Chunk(sequence, createdMs, new byte[0]);
+        part.used = used;
+        return part;
     }
 
     /** Returns where the events' bytes belong. */
@@ -54,7 +75,7 @@ final class Chunk {
         if (size + bytes > array.length) {
             array = Arrays.copyOf(array, Math.max(size + bytes, Math.min(MAX_BYTES, 2 * array.length)));
         }
-        pieces.add(new Piece(delivery, slot, slots));
+        stretches.add(new Slots(delivery, slot, slots));
         count += slots;
         size += bytes;
         return size - bytes;
@@ -75,6 +96,19 @@ final class Chunk {
         return count;
     }
 
+    /** What is sent. It takes no more events after this. */
+    Bytes run() {
+        if (run == null) {
+            Bytes ending = used == null ? Bytes.EMPTY : used.ending();
+            int length = size + ending.length();
+            array = length <= array.length ? array : Arrays.copyOf(array, length + ending.length());
+            System.arraycopy(ending.array(), 0, array, size, ending.length());
+            run = new Bytes(array, 0, length);
+        }
+        return run;
+    }
+
+    /** Its events alone. */
     Bytes bytes() {
         return new Bytes(array, 0, size);
     }
@@ -82,11 +116,11 @@ final class Chunk {
     /** Passes on what the node said of single events, by their place here. Call it before they are settled. */
     void explain(Map<Integer, String> details) {
         int position = 0;
-        for (Piece piece : pieces) {
-            for (int slot = piece.slot; slot < piece.slot + piece.count; slot++, position++) {
+        for (Slots stretch : stretches) {
+            for (int slot = stretch.slot; slot < stretch.slot + stretch.count; slot++, position++) {
                 String detail = details.get(position);
                 if (detail != null) {
-                    piece.delivery.explain(slot, detail);
+                    stretch.delivery.explain(slot, detail);
                 }
             }
         }
@@ -95,28 +129,28 @@ final class Chunk {
     /** Gives every event its verdict, an unknown one included. */
     void settle(byte[] codes, long loggedAtS) {
         int position = 0;
-        for (Piece piece : pieces) {
-            piece.delivery.record(piece.slot, piece.count, codes, position, loggedAtS);
-            position += piece.count;
-            settle(piece.delivery, piece.slot, piece.count);
+        for (Slots stretch : stretches) {
+            stretch.delivery.record(stretch.slot, stretch.count, codes, position, loggedAtS);
+            position += stretch.count;
+            settle(stretch.delivery, stretch.slot, stretch.count);
         }
     }
 
     /** Gives the events their verdicts, except the unknown ones, which it returns in a chunk of their own. */
     Chunk settleKnown(byte[] codes, long loggedAtS) {
-        Chunk rest = new Chunk(sequence, createdMs, new byte[0]);
+        Chunk rest = emptyPart();
         rest.inDoubt = true;
         rest.turn = turn;
         EventReader reader = new EventReader(bytes());
         int position = 0;
-        for (Piece piece : pieces) {
-            for (int slot = piece.slot; slot < piece.slot + piece.count; slot++, position++) {
+        for (Slots stretch : stretches) {
+            for (int slot = stretch.slot; slot < stretch.slot + stretch.count; slot++, position++) {
                 reader.next();
                 if (codes[position] == Verdict.UNKNOWN.code()) {
-                    rest.take(piece.delivery, slot, reader);
+                    rest.take(stretch.delivery, slot, reader);
                 } else {
-                    piece.delivery.record(slot, 1, codes, position, loggedAtS);
-                    settle(piece.delivery, slot, 1);
+                    stretch.delivery.record(slot, 1, codes, position, loggedAtS);
+                    settle(stretch.delivery, slot, 1);
                 }
             }
         }
@@ -127,15 +161,14 @@ final class Chunk {
     Map<Integer, Chunk> sortBy(Partitioner partitioner) {
         Map<Integer, Chunk> parts = new TreeMap<>();
         EventReader reader = new EventReader(bytes());
-        for (Piece piece : pieces) {
-            for (int slot = piece.slot; slot < piece.slot + piece.count; slot++) {
+        for (Slots stretch : stretches) {
+            for (int slot = stretch.slot; slot < stretch.slot + stretch.count; slot++) {
                 reader.next();
-                Chunk part = parts.computeIfAbsent(
-                        partitioner.log(reader), log -> new Chunk(sequence, createdMs, new byte[0]));
+                Chunk part = parts.computeIfAbsent(partitioner.log(reader), log -> emptyPart());
                 part.inDoubt = inDoubt;
                 part.turn = turn;
                 part.awaited = awaited;
-                part.take(piece.delivery, slot, reader);
+                part.take(stretch.delivery, slot, reader);
             }
         }
         return parts;
@@ -143,14 +176,14 @@ final class Chunk {
 
     /** A chunk of the events at some places in this one, which has yet to leave. */
     Chunk select(IntPredicate places) {
-        Chunk part = new Chunk(sequence, createdMs, new byte[0]);
+        Chunk part = emptyPart();
         EventReader reader = new EventReader(bytes());
         int position = 0;
-        for (Piece piece : pieces) {
-            for (int slot = piece.slot; slot < piece.slot + piece.count; slot++, position++) {
+        for (Slots stretch : stretches) {
+            for (int slot = stretch.slot; slot < stretch.slot + stretch.count; slot++, position++) {
                 reader.next();
                 if (places.test(position)) {
-                    part.take(piece.delivery, slot, reader);
+                    part.take(stretch.delivery, slot, reader);
                 }
             }
         }
@@ -177,9 +210,9 @@ final class Chunk {
         if (turn != null) {
             turn.lost = true;
         }
-        for (Piece piece : pieces) {
-            piece.delivery.explain(setback);
-            settle(piece.delivery, piece.slot, piece.count);
+        for (Slots stretch : stretches) {
+            stretch.delivery.explain(setback);
+            settle(stretch.delivery, stretch.slot, stretch.count);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.switchyard.routing;
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.PieceTable;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.routing.LogQueue.Flight;
 import dev.switchyard.transport.Failures;
@@ -103,15 +104,21 @@ public final class EventRouter implements AutoCloseable {
      * @param refused by index, the results that are invalid already and have no event in the run
      */
     public CompletableFuture<BatchResult> submit(Bytes run, int size, Map<Integer, String> refused) {
+        return submit(run, size, refused, null);
+    }
+
+    /** The same, for a run whose rests may be packed with these pieces. */
+    public CompletableFuture<BatchResult> submit(
+            Bytes run, int size, Map<Integer, String> refused, @Nullable PieceTable pieces) {
         Delivery delivery = new Delivery(size, refused);
         if (heldBytes.get() >= policy.maxBytes()) {
             delivery.refuse(Setback.OVERLOADED);
         } else {
             Partitioner known = partitioner;
-            Split split = new Split(run, delivery, known, known.logs());
+            Split split = new Split(run, delivery, known, pieces);
             synchronized (this) {
                 int logs = partitioner.logs();
-                enqueue(logs == known.logs() ? split : new Split(run, delivery, partitioner, logs));
+                enqueue(logs == known.logs() ? split : new Split(run, delivery, partitioner, pieces));
             }
         }
         return delivery.done;
@@ -199,7 +206,8 @@ public final class EventRouter implements AutoCloseable {
         int runs = 0;
         try {
             for (Map.Entry<String, List<Flight>> node : departures().entrySet()) {
-                Run.inRequests(node.getValue(), flight -> flight.chunk.size(), some -> send(node.getKey(), some));
+                Run.inRequests(
+                        node.getValue(), flight -> flight.chunk.run().length(), some -> send(node.getKey(), some));
                 nodes++;
                 runs += node.getValue().size();
             }
@@ -250,7 +258,7 @@ public final class EventRouter implements AutoCloseable {
 
     private void send(String address, List<Flight> flights) {
         List<Run> runs = flights.stream()
-                .map(flight -> new Run(flight.queue.group.value(), flight.chunk.bytes()))
+                .map(flight -> new Run(flight.queue.group.value(), flight.chunk.run()))
                 .toList();
         List<CompletableFuture<Verdicts>> answers;
         try {

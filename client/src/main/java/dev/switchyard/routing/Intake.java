@@ -45,7 +45,10 @@ final class Intake {
         }
         hold(bytes);
         Chunk chunk = chunks.peekLast();
-        if (chunk == null || nowMs - chunk.createdMs > MAX_OPEN_MS || chunk.size() + bytes > Chunk.MAX_BYTES) {
+        if (chunk == null
+                || nowMs - chunk.createdMs > MAX_OPEN_MS
+                || chunk.size() + bytes > Chunk.MAX_BYTES
+                || !chunk.canTake(split)) {
             chunk = open(nowMs, Math.max(bytes, usualBytes));
         }
         while (from < end) {

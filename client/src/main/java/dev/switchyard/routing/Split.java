@@ -4,7 +4,10 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.PieceTable;
+import dev.switchyard.protocol.UsedPieces;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The order of a run's events with each log's together. An event's place in that order is its <em>slot</em>, and a log's
@@ -12,6 +15,10 @@ import java.util.Arrays;
  */
 final class Split {
     final Delivery delivery;
+
+    /** Null unless the run may have packed rests. */
+    final @Nullable PieceTable pieces;
+
     private final byte[] array;
     /** Where each slot's event begins in the run. */
     private final int[] sources;
@@ -24,7 +31,9 @@ final class Split {
 
     private int shares;
 
-    Split(Bytes run, Delivery delivery, Partitioner partitioner, int partitionCount) {
+    Split(Bytes run, Delivery delivery, Partitioner partitioner, @Nullable PieceTable pieces) {
+        this.pieces = pieces;
+        int partitionCount = partitioner.logs();
         this.delivery = delivery;
         int count = delivery.travelling();
         partitions = new int[Math.min(count, partitionCount)];
@@ -51,6 +60,12 @@ final class Split {
                 System.arraycopy(array, sources[first], into, offsets[first] + shift, offsets[slot] - offsets[first]);
                 first = slot;
             }
+        }
+    }
+
+    void notePieces(int from, int to, UsedPieces used) {
+        for (int slot = from; slot < to; slot++) {
+            used.note(array, sources[slot], sources[slot] + offsets[slot + 1] - offsets[slot]);
         }
     }
 

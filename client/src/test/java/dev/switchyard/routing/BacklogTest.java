@@ -97,6 +97,7 @@ class BacklogTest {
         for (int event = 0; event < events; event++) {
             EventFormat.write(run, 0, name, name, name, Bytes.utf8("id-" + nextId++), new Amount(), Bytes.EMPTY);
         }
-        queue.intake.add(new Split(run.bytes(), new Delivery(events, Map.of()), new Partitioner(1, 1, 1), 1), 0, nowMs);
+        queue.intake.add(
+                new Split(run.bytes(), new Delivery(events, Map.of()), new Partitioner(1, 1, 1), null), 0, nowMs);
     }
 }

@@ -199,7 +199,7 @@ class EventRouterTest {
         List<LogQueue.Flight> flights = new ArrayList<>();
         List<Delivery> deliveries = List.of(new Delivery(1, Map.of()), new Delivery(1, Map.of()));
         for (Delivery delivery : deliveries) {
-            route.intake.add(new Split(EVENT, delivery, new Partitioner(1, 1, 1), 1), 0, 0);
+            route.intake.add(new Split(EVENT, delivery, new Partitioner(1, 1, 1), null), 0, 0);
             route.advance("a:1", 0, flights::add);
         }
         route.advance("a:1", 2_500, flights::add);
@@ -283,7 +283,7 @@ class EventRouterTest {
     }
 
     private static void offer(LogQueue route, Bytes run, int count, long nowMs, List<LogQueue.Flight> flights) {
-        route.intake.add(new Split(run, new Delivery(count, Map.of()), new Partitioner(1, 1, 1), 1), 0, nowMs);
+        route.intake.add(new Split(run, new Delivery(count, Map.of()), new Partitioner(1, 1, 1), null), 0, nowMs);
         route.advance("a:1", nowMs, flights::add);
     }
 

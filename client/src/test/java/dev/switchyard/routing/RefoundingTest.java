@@ -85,11 +85,11 @@ class RefoundingTest {
         LogQueue heir = new LogQueue(0, POLICY, new AtomicLong());
         Partitioner one = new Partitioner(1, 1, 1);
         for (int time = 0; time < 2; time++) {
-            gone.intake.add(new Split(events(1, time), new Delivery(1, Map.of()), one, 1), 0, 0);
+            gone.intake.add(new Split(events(1, time), new Delivery(1, Map.of()), one, null), 0, 0);
             gone.advance("a:1", 0, flight -> {});
         }
         gone.withdrawAll().forEach(chunk -> chunk.sortBy(one).values().forEach(heir::adopt));
-        heir.intake.add(new Split(events(1, 2), new Delivery(1, Map.of()), one, 1), 0, 0);
+        heir.intake.add(new Split(events(1, 2), new Delivery(1, Map.of()), one, null), 0, 0);
 
         List<LogQueue.Flight> flights = new ArrayList<>();
         heir.advance("a:1", 0, flights::add);

@@ -193,7 +193,7 @@ class RepeatsTest {
 
     private Delivery offer(Encoder run, int count) {
         Delivery delivery = new Delivery(count, Map.of());
-        queue.intake.add(new Split(run.bytes(), delivery, new Partitioner(1, 1, 1), 1), 0, 0);
+        queue.intake.add(new Split(run.bytes(), delivery, new Partitioner(1, 1, 1), null), 0, 0);
         queue.advance("a:1", 0, flights::add);
         return delivery;
     }

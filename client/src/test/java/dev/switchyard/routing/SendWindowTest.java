@@ -56,7 +56,7 @@ class SendWindowTest {
         Bytes name = Bytes.utf8("n");
         EventFormat.write(run, 0, name, name, name, name, new Amount(), Bytes.of(new byte[100_000]));
         Chunk chunk = new Chunk(0, 0, new byte[0]);
-        chunk.add(new Split(run.bytes(), new Delivery(1, Map.of()), new Partitioner(1, 1, 1), 1), 0, 1);
+        chunk.add(new Split(run.bytes(), new Delivery(1, Map.of()), new Partitioner(1, 1, 1), null), 0, 1);
         return chunk;
     }
 }

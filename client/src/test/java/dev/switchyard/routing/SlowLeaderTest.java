@@ -78,7 +78,7 @@ class SlowLeaderTest {
     private void offer(LogQueue gateway) {
         Delivery delivery = new Delivery(EVENTS_A_RUN, Map.of());
         deliveries.add(delivery);
-        gateway.intake.add(new Split(run, delivery, new Partitioner(1, 1, 1), 1), 0, nowMs);
+        gateway.intake.add(new Split(run, delivery, new Partitioner(1, 1, 1), null), 0, nowMs);
         gateway.advance("a:1", nowMs, atLeader::add);
     }
 

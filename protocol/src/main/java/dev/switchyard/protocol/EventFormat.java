@@ -13,18 +13,16 @@ import java.util.UUID;
  * time      8 bytes, Unix nanoseconds
  * digits    8 bytes: the value without its point
  * sizes     8 bytes, from the lowest: 2 of the series' length, 2 of the source's, 1 of the value's scale, 3 of the rest's length,
- *           whose highest bit says whether there are cuts
+ *           whose highest bit says whether the rest is packed
  * tenant    varint length, UTF-8   \ series   \
  * meter     varint length, UTF-8   /           | identity: one spelling only, so that
  * source    varint length, UTF-8               | equal identities are equal bytes
  * id        varint length, UTF-8; or length 0 and 16 bytes for a lower-case UUID
  * value     an {@link Amount}, only if the scale is {@link #WIDE}
  * rest      a JSON object or nothing: every other attribute, and data without its value
- * cuts      a byte of their count, and for each value in the rest, 1 byte of its lead's length and 2 of its own
  * </pre>
  *
- * <p>Cuts spare a leader a scan of the rest. A <em>lead</em> is the keys and punctuation between two values, and only braces
- * follow the last value. An object counts as one value if it is empty or has space before its closing brace.
+ * <p>Between nodes a rest may be a {@link PackedRest}, and the run then ends with its {@link RunPieces}.
  */
 public final class EventFormat {
     /** The longest tenant, meter, source or id. */
@@ -43,8 +41,10 @@ public final class EventFormat {
     public static final int WIDE = -2;
 
     public static final int HEAD_BYTES = 3 * Long.BYTES;
-    public static final int MAX_CUTS = 255;
-    public static final int CUT_BYTES = 3;
+    static final int SIZES_AT = 2 * Long.BYTES;
+
+    /** In the place of sizes, after a run's last event. */
+    static final long PIECES_FOLLOW = -1;
 
     static final int UUID_CHARS = 36;
 
@@ -67,19 +67,14 @@ public final class EventFormat {
     /** Appends one event. The caller has checked the limits. */
     public static void write(
             Encoder out, long timeNanos, Bytes tenant, Bytes meter, Bytes source, Bytes id, Amount value, Bytes rest) {
-        writeUpToRest(out, timeNanos, tenant, meter, source, id, value).end(out.putRaw(rest));
-    }
 
-    /** The caller appends the rest, and ends the event. */
-    public static EventWriter writeUpToRest(
-            Encoder out, long timeNanos, Bytes tenant, Bytes meter, Bytes source, Bytes id, Amount value) {
         EventWriter event = new EventWriter().begin(out, timeNanos);
         out.putBytes(tenant).putBytes(meter);
         event.endSeries(out.size());
         event.endSource(out.putBytes(source).size());
         writeId(out, id.array(), id.offset(), id.length());
         event.putValue(out, value);
-        return event;
+        event.end(out.putRaw(rest));
     }
 
     public static int scaleOf(Amount value) {
@@ -87,33 +82,17 @@ public final class EventFormat {
     }
 
     /** The last word of an event's head. */
-    public static long sizes(int seriesLength, int sourceLength, int scale, int restLength, boolean hasCuts) {
+    public static long sizes(int seriesLength, int sourceLength, int scale, int restLength, boolean packed) {
         long lengths = seriesLength | (long) sourceLength << 16 | (scale & 0xFFL) << 32 | (long) restLength << 40;
-        return hasCuts ? lengths | Long.MIN_VALUE : lengths;
+        return packed ? lengths | Long.MIN_VALUE : lengths;
     }
 
-    /** Negative if either is too long. */
-    public static int cut(int leadLength, int valueLength) {
-        return (leadLength >>> Byte.SIZE | valueLength >>> Short.SIZE) == 0
-                ? leadLength | valueLength << Byte.SIZE
-                : -1;
+    static int restLength(long sizes) {
+        return (int) ((sizes & Long.MAX_VALUE) >>> 40);
     }
 
-    public static int leadLength(int cut) {
-        return cut & 0xFF;
-    }
-
-    public static int valueLength(int cut) {
-        return cut >>> Byte.SIZE;
-    }
-
-    public static int cutAt(byte[] cuts, int at) {
-        return (int) Words.at(cuts, at) & 0xFFFFFF;
-    }
-
-    /** It needs a word of room. */
-    public static void putCut(byte[] out, int at, int cut) {
-        Encoder.putFixedAt(out, at, cut);
+    static boolean isPacked(long sizes) {
+        return sizes < 0;
     }
 
     /** Writes a name after its length, and returns where it ends. It needs the room of {@link Words#copy} after that. */

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Steps through a run of events in {@link EventFormat} with no object for each. */
 public final class EventReader {
@@ -23,9 +25,16 @@ public final class EventReader {
 
     private int restOffset;
     private int restLength;
-    private int cutsLength;
+    private boolean packed;
+    private @Nullable RunPieces pieces;
 
     public EventReader(Bytes run) {
+        this(run, null);
+    }
+
+    /** For a part of a run that has these pieces. */
+    public EventReader(Bytes run, @Nullable RunPieces pieces) {
+        this.pieces = pieces;
         in = new Decoder(run);
         array = run.array();
     }
@@ -36,12 +45,17 @@ public final class EventReader {
             return false;
         }
         start = in.skip(EventFormat.HEAD_BYTES);
-        long sizes = Decoder.fixedAt(array, start + 2 * Long.BYTES);
+        long sizes = Decoder.fixedAt(array, start + EventFormat.SIZES_AT);
+        if (sizes == EventFormat.PIECES_FOLLOW) {
+            pieces = new RunPieces(Decoder.fixedAt(array, start), in.getRest());
+            return false;
+        }
         digits = Decoder.fixedAt(array, start + Long.BYTES);
         seriesLength = (char) sizes;
         sourceKeyLength = (char) (sizes >>> 16);
         scale = (byte) (sizes >>> 32);
-        restLength = (int) ((sizes & Long.MAX_VALUE) >>> 40);
+        restLength = EventFormat.restLength(sizes);
+        packed = EventFormat.isPacked(sizes);
         in.skip(seriesLength + sourceKeyLength);
         storedIdLength = in.getInt();
         // Without a branch, since kinds of id may be mixed at random.
@@ -51,8 +65,7 @@ public final class EventReader {
             readOtherValue();
         }
         restOffset = in.skip(restLength);
-        cutsLength = sizes < 0 ? in.getByte() * EventFormat.CUT_BYTES : 0;
-        in.skip(cutsLength);
+
         return true;
     }
 
@@ -244,17 +257,45 @@ public final class EventReader {
         return restLength;
     }
 
-    /** After their count. They are the end of the event. */
-    public int cutsOffset() {
-        return in.position() - cutsLength;
+    /** Whether {@link #restOffset} and {@link #restLength} are those of a {@link PackedRest}. */
+    public boolean hasPackedRest() {
+        return packed;
     }
 
-    /** In bytes; 0 if it has none. */
-    public int cutsLength() {
-        return cutsLength;
+    /** Those that end the run, if any do. */
+    public @Nullable RunPieces pieces() {
+        if (pieces == null) {
+            int position = in.position();
+            EventReader ahead = new EventReader(in.getRest());
+            in.moveTo(position);
+            while (ahead.next()) {}
+            pieces = ahead.pieces;
+        }
+        return pieces;
     }
 
+    /** As JSON. */
     public Bytes rest() {
-        return new Bytes(array, restOffset, restLength);
+        return packed
+                ? Objects.requireNonNull(pieces()).unpack(array, restOffset, restLength)
+                : new Bytes(array, restOffset, restLength);
+    }
+
+    /** The whole event, in a form that needs nothing else of its run. */
+    public Bytes plain() {
+        if (!packed) {
+            return new Bytes(array, start, length());
+        }
+        Bytes rest = rest();
+        Encoder out = new Encoder(restOffset - start + rest.length()).putRaw(array, start, restOffset - start);
+        int spelledScale = array[start + EventFormat.SIZES_AT + Integer.BYTES];
+        long sizes = EventFormat.sizes(seriesLength, sourceKeyLength, spelledScale, rest.length(), false);
+        Encoder.putFixedAt(out.array(), EventFormat.SIZES_AT, sizes);
+        return out.putRaw(rest).bytes();
+    }
+
+    /** How long {@link #plain} can be. */
+    public int mostPlainBytes() {
+        return packed ? PackedRest.mostPlainBytes(length()) : length();
     }
 }

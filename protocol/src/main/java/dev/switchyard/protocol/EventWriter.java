@@ -38,16 +38,9 @@ public final class EventWriter {
 
     /** Call it after the rest. */
     public void end(Encoder out) {
-        end(out, Bytes.EMPTY.array(), 0);
-    }
 
-    /** @param cuts of the rest, without their count */
-    public void end(Encoder out, byte[] cuts, int cutsLength) {
         int series = seriesEnd - start - EventFormat.HEAD_BYTES;
-        long sizes = EventFormat.sizes(series, sourceEnd - seriesEnd, scale, out.size() - restStart, cutsLength > 0);
+        long sizes = EventFormat.sizes(series, sourceEnd - seriesEnd, scale, out.size() - restStart, false);
         Encoder.putFixedAt(out.array(), start + 2 * Long.BYTES, sizes);
-        if (cutsLength > 0) {
-            out.putByte(cutsLength / EventFormat.CUT_BYTES).putWords(cuts, 0, cutsLength);
-        }
     }
 }

@@ -2,7 +2,6 @@ package dev.switchyard.core.block;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a run of {@link EventBlock}s that share their numbering. It checks each name once, when it first meets it. */
@@ -11,7 +10,7 @@ public final class BlockWriter {
 
     private final Numbering series = new Numbering();
     private final Numbering sources = new Numbering();
-    private final Packing packing = new Packing();
+    private ColumnWriter columns = new ColumnWriter();
     private final ScannedRun single;
     private final @Nullable LongNames limit;
     private boolean fresh = true;
@@ -97,24 +96,13 @@ public final class BlockWriter {
 
     /** Appends some valid events of the run that this writer has just numbered. */
     public void add(ScannedRun run, int[] chosen, int count) {
-        packing.columns().add(run, chosen, count);
-    }
-
-    /** The same, through a packer. Neither the run nor its bytes may change until the block is taken. */
-    public void addLater(ScannedRun run, int[] chosen, int count, Packer packer) {
-        if (count > 0) {
-            packing.add(run, Arrays.copyOf(chosen, count), packer);
-        }
-    }
-
-    public void finishPacking() {
-        packing.columns();
+        columns.add(run, chosen, count);
     }
 
     /** Appends one event of a run that another writer has numbered, and found valid. */
     public void addChecked(ScannedRun run, int event) {
         EventReader names = run.reread(event);
-        ColumnWriter columns = packing.columns();
+
         columns.addNames(
                 series.findOrDefine(run.seriesHashes, event, run.array, names.keyOffset(), names.seriesLength()),
                 sources.findOrDefine(
@@ -124,12 +112,12 @@ public final class BlockWriter {
 
     /** About how large the block is so far. */
     public int bytes() {
-        return packing.bytes() + series.definedBytes() + sources.definedBytes();
+        return columns.bytes() + series.definedBytes() + sources.definedBytes();
     }
 
     /** How large it can turn out, once its columns are packed. */
     public int mostBytes() {
-        return packing.mostBytes() + series.definedBytes() + sources.definedBytes();
+        return bytes() + columns.wideningBytes();
     }
 
     /** The text that every reader holds until the numbering starts again. */
@@ -139,7 +127,8 @@ public final class BlockWriter {
 
     /** Lets go of the buffers, just after {@link #take}. The numbering goes on. */
     public void shrink() {
-        packing.shrink();
+        columns.rests.shrink();
+        columns = new ColumnWriter(columns.rests);
         series.shrink();
         sources.shrink();
     }
@@ -150,7 +139,7 @@ public final class BlockWriter {
      * @param renumber whether the next block must be readable without this one
      */
     public EventBlock take(boolean renumber) {
-        ColumnWriter columns = packing.columns();
+
         RestWriter rests = columns.rests;
         EventBlock block = new EventBlock(
                 fresh, series.takeDefined(), sources.takeDefined(), rests.takePieces(), columns.take(), null);

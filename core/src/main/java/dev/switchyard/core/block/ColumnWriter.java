@@ -54,16 +54,21 @@ final class ColumnWriter {
     void add(ScannedRun run, int[] chosen, int count) {
         for (int i = 0; i < count; i++) {
             addNames(run.series[chosen[i]], run.sources[chosen[i]]);
-            addAllButNames(run, chosen[i]);
+            addFields(run, chosen[i]);
         }
+        rests.add(run, chosen, count);
     }
 
     void addAllButNames(ScannedRun run, int event) {
+        addFields(run, event);
+        rests.add(run, new int[] {event}, 1);
+    }
+
+    private void addFields(ScannedRun run, int event) {
         addTime(run.timesNanos()[event]);
         scales.add(run.scales[event]);
         digits.add(run.scales[event] == WIDE ? placeWide(run.reread(event).value()) : run.digits[event]);
         ids.add(run.array, run.ids.idOffsets[event], run.storedIdLengths[event]);
-        rests.add(run, event);
     }
 
     void addNames(int seriesNumber, int sourceNumber) {

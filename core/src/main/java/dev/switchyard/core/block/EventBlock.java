@@ -5,6 +5,7 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.MalformedException;
+import dev.switchyard.protocol.Piece;
 import org.jspecify.annotations.Nullable;
 
 /**

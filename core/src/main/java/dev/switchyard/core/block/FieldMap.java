@@ -93,7 +93,7 @@ final class FieldMap extends AbstractMap<String, @Nullable Object> {
     private int next(int member, int places) {
         int open = rests.pieceAt(member).keys.length - 1 - keyAt(member);
         for (int at = member + 1; at < places; at++) {
-            Piece piece = rests.pieceAt(at);
+            ParsedPiece piece = rests.pieceAt(at);
             if (open <= piece.closes) {
                 return open == piece.closes ? at : NONE;
             }
@@ -107,7 +107,7 @@ final class FieldMap extends AbstractMap<String, @Nullable Object> {
     }
 
     private @Nullable Object valueAt(int member) {
-        Piece piece = rests.pieceAt(member);
+        ParsedPiece piece = rests.pieceAt(member);
         int inner = keyAt(member) + 1;
         Object value =
                 inner < piece.keys.length ? new FieldMap(rests, event, member, inner, null) : rests.valueAt(member);

@@ -1,14 +1,13 @@
 package dev.switchyard.core.block;
 
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Decoder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The {@link Piece}s of a reader's {@link Dictionary}. Each is parsed when a job first needs it. */
+/** The {@link ParsedPiece}s of a reader's {@link Dictionary}. Each is parsed when a job first needs it. */
 public final class Pieces {
     private final Names definitions = new Names(1);
-    private @Nullable Piece[] parsed = {Piece.WHOLE};
+    private @Nullable ParsedPiece[] parsed = {ParsedPiece.WHOLE};
 
     Pieces() {}
 
@@ -20,10 +19,10 @@ public final class Pieces {
     }
 
     /** Threads that race here only repeat some work. */
-    Piece get(int number) {
-        Piece piece = parsed[number];
+    ParsedPiece get(int number) {
+        ParsedPiece piece = parsed[number];
         if (piece == null) {
-            piece = new Piece(new Decoder(definitions.decode(number - 1).getBytes()));
+            piece = new ParsedPiece(definitions.decode(number - 1).getBytes());
             parsed[number] = piece;
         }
         return piece;

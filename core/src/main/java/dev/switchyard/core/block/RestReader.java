@@ -20,14 +20,14 @@ final class RestReader {
     /** Where each event's pieces start, and then where the last end. */
     private final int[] starts;
 
-    private final int[] usual = new int[UsualPieces.PLACES];
+    private final int[] usual = new int[RestWriter.USUAL_PLACES];
     private final PackedNumbers leftOut;
 
     // The values of one event, by their places: each one's piece, and where what follows its number starts.
     private int openEvent = -1;
     private int places;
-    private Piece[] placePieces = new Piece[UsualPieces.PLACES];
-    private int[] placeStarts = new int[UsualPieces.PLACES];
+    private ParsedPiece[] placePieces = new ParsedPiece[RestWriter.USUAL_PLACES];
+    private int[] placeStarts = new int[RestWriter.USUAL_PLACES];
 
     /** The last event that was kept whole, since a job may ask for its data many times. */
     private int parsedEvent = -1;
@@ -55,7 +55,7 @@ final class RestReader {
         return places;
     }
 
-    Piece pieceAt(int place) {
+    ParsedPiece pieceAt(int place) {
         return placePieces[place];
     }
 
@@ -69,7 +69,7 @@ final class RestReader {
         int at = starts[event];
         for (int usualBits = leftOut.getInt(event); at < starts[event + 1]; usualBits >>>= 1) {
             int number = (usualBits & 1) != 0 ? usual[place] : array[at++];
-            Piece piece = pieces.get(number >= 0 ? number : (number & 0x7F) | array[at++] << 7);
+            ParsedPiece piece = pieces.get(number >= 0 ? number : (number & 0x7F) | array[at++] << 7);
             if (place == placeStarts.length) {
                 placePieces = Arrays.copyOf(placePieces, 2 * place);
                 placeStarts = Arrays.copyOf(placeStarts, 2 * place);
@@ -86,9 +86,7 @@ final class RestReader {
         Encoder out = new Encoder();
         int unclosed = 0;
         for (int place = 0; place < open(event); place++) {
-            Piece piece = placePieces[place];
-            unclosed += piece.keys.length - piece.closes - (place == 0 ? 0 : 1);
-            piece.appendText(array, placeStarts[place], out);
+            unclosed += placePieces[place].appendText(array, placeStarts[place], out);
         }
         return out.putUtf8("}".repeat(unclosed)).bytes();
     }

@@ -5,7 +5,9 @@ import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.RunPieces;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A run of events in {@link EventFormat}, read once into columns: where each field lies, and the hashes of the names. */
 public final class ScannedRun {
@@ -20,8 +22,11 @@ public final class ScannedRun {
     int[] scales = {};
     long[] digits = {};
     int[] restOffsets = {};
-    int[] restLengths = {};
-    /** Where each event starts, and then where the last ends. Cuts are the end of its event. */
+    boolean[] packed = {};
+
+    @Nullable
+    RunPieces pieces;
+    /** Where each event starts, and then where the last ends.  */
     int[] starts = {0};
 
     // {@link BlockWriter#number} sets these, unless the bucket is invalid already.
@@ -45,26 +50,33 @@ public final class ScannedRun {
         sourceHashes.clear();
         ids.clear();
         count = 0;
-        for (EventReader event = new EventReader(run); event.next(); count++) {
+        EventReader event = new EventReader(run);
+        boolean anyPacked = false;
+        starts[0] = run.offset();
+        for (; event.next(); count++) {
             if (count == buckets.length) {
                 grow(2 * count + 1);
             }
             note(event, count);
             hashNames(event, count);
+            anyPacked |= event.hasPackedRest();
         }
-        starts[count] = run.end();
+        pieces = event.pieces();
+        if (anyPacked && pieces == null) {
+            throw new MalformedException("a run lacks the pieces of its events");
+        }
         ids.fingerprint(key, array, fingerprints);
         checkTextIds();
     }
 
     private void note(EventReader event, int i) {
-        starts[i] = event.offset();
+        starts[i + 1] = event.offset() + event.length();
         timesNanos[i] = event.timeNanos();
         storedIdLengths[i] = event.storedIdLength();
         scales[i] = event.scale();
         digits[i] = event.digits();
         restOffsets[i] = event.restOffset();
-        restLengths[i] = event.restLength();
+        packed[i] = event.hasPackedRest();
         buckets[i] = event.hasValidValueAndRest() ? 0 : INVALID;
     }
 
@@ -94,15 +106,11 @@ public final class ScannedRun {
         scales = Arrays.copyOf(scales, size);
         digits = Arrays.copyOf(digits, size);
         restOffsets = Arrays.copyOf(restOffsets, size);
-        restLengths = Arrays.copyOf(restLengths, size);
+        packed = Arrays.copyOf(packed, size);
         buckets = Arrays.copyOf(buckets, size);
         series = new int[size];
         sources = new int[size];
         missed = new int[size];
-    }
-
-    int bytes() {
-        return starts[count] - starts[0];
     }
 
     public int count() {
@@ -130,7 +138,8 @@ public final class ScannedRun {
 
     /** A new reader that stands at the event. */
     public EventReader reread(int event) {
-        EventReader reader = new EventReader(new Bytes(array, starts[event], starts[event + 1] - starts[event]));
+        EventReader reader =
+                new EventReader(new Bytes(array, starts[event], starts[event + 1] - starts[event]), pieces);
         reader.next();
         return reader;
     }

@@ -1,5 +1,6 @@
 package dev.switchyard.core.block;
 
+import dev.switchyard.protocol.HexPattern;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;

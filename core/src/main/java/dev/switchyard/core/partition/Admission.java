@@ -4,7 +4,6 @@ import dev.switchyard.core.block.BlockWriter;
 import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.block.LongNames;
-import dev.switchyard.core.block.Packer;
 import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.core.partition.IdentityLookup.Search;
 import dev.switchyard.core.refusal.BatchRefusals;
@@ -146,7 +145,7 @@ final class Admission {
         }
         identities.claim(fingerprints, inTime, remembered);
         acceptNew(codes, draft);
-        keepAccepted(codes, unopened, prepared == null ? Packer.AT_ONCE : prepared.packer);
+        keepAccepted(codes, unopened);
         if (intake != Intake.LATE_LIST) {
             refusals.addUntimely(codes, run::reread, logTimeS);
         }
@@ -156,7 +155,7 @@ final class Admission {
 
     private void read(Bytes events, @Nullable PreparedRun prepared) {
         if (prepared == null) {
-            own.read(events, Packer.AT_ONCE);
+            own.read(events);
         }
         PreparedRun read = Objects.requireNonNullElse(prepared, own);
         run = read.scanned;
@@ -284,7 +283,7 @@ final class Admission {
     }
 
     /** Puts each event that counts in its block. Those whose window has not opened are parked. */
-    private void keepAccepted(byte[] codes, long unopenedNanos, Packer packer) {
+    private void keepAccepted(byte[] codes, long unopenedNanos) {
         long[] timesNanos = run.timesNanos();
         int count = 0;
         for (int i = 0; i < codes.length; i++) {
@@ -299,7 +298,7 @@ final class Admission {
                 parking.giveBack(run.reread(i));
             }
         }
-        block.addLater(run, kept, count, packer);
+        block.add(run, kept, count);
     }
 
     private void park(int index) {
@@ -307,7 +306,7 @@ final class Admission {
         long opensAtS = Window.containing(settings.smallestS(), event.timeS()).startS();
         BlockWriter waiting = parked.computeIfAbsent(opensAtS, startS -> new BlockWriter(key));
         waiting.addChecked(run, index);
-        parkedBytes += event.length();
+        parkedBytes += event.mostPlainBytes();
     }
 
     /** Lets go of the buffers, and of the last run. Call it just after {@link #takeBatch}. */
@@ -328,12 +327,6 @@ final class Admission {
     /** How large the next batch is so far. */
     int bytes() {
         return block.bytes() + otherBytes();
-    }
-
-    /** The same, without counting a run that a packer has yet to pack by its length. */
-    int packedBytes() {
-        block.finishPacking();
-        return bytes();
     }
 
     private int otherBytes() {

@@ -25,7 +25,7 @@ final class BackfillWriter {
         block = block == null ? new BlockWriter(key) : block;
         block.addChecked(run, index);
         earliestS = Math.min(earliestS, event.timeS());
-        bytes += event.length();
+        bytes += event.mostPlainBytes();
     }
 
     int weightBytes() {

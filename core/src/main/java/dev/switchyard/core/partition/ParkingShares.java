@@ -67,18 +67,18 @@ final class ParkingShares {
         }
         EventReader event = run.reread(index);
         String tenant = event.tenant();
-        if (byTenant.getOrDefault(tenant, 0L) + 2L * event.length() > freeBytes) {
+        if (byTenant.getOrDefault(tenant, 0L) + 2L * event.mostPlainBytes() > freeBytes) {
             turnAway(tenant, index);
             return false;
         }
-        count(tenant, event, event.length());
+        count(tenant, event, event.mostPlainBytes());
         return true;
     }
 
     /** For an event of this run that took room, and turned out to be a duplicate. */
     void giveBack(EventReader event) {
         if (counting) {
-            count(event.tenant(), event, -event.length());
+            count(event.tenant(), event, -event.mostPlainBytes());
         }
     }
 

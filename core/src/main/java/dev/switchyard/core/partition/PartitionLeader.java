@@ -267,7 +267,7 @@ public final class PartitionLeader {
     private void append(Admission judged, @Nullable Advance advance, long nowMs) {
         Draft full = draft;
         draft = new Draft(full.number + 1, spareLists.isEmpty() ? new Fingerprints() : spareLists.pop());
-        full.bytes = judged.packedBytes();
+        full.bytes = judged.bytes();
         full.appendedAtMs = nowMs;
         timer.appended(nowMs);
         inFlight.add(full);

@@ -2,18 +2,13 @@ package dev.switchyard.core.partition;
 
 import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
-import dev.switchyard.core.block.Packer;
 import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.protocol.Bytes;
 
-/**
- * A run that another thread has read and hashed, and whose accepted events yet another packs. The leader's own thread then
- * sees only fingerprints, times and the hashes of names.
- */
+/** A run that another thread has read and hashed, so that the leader's own thread has less to do. */
 public final class PreparedRun {
     final ScannedRun scanned;
     final Fingerprints fingerprints = new Fingerprints();
-    Packer packer = Packer.AT_ONCE;
 
     public PreparedRun(IdentityKey key) {
         scanned = new ScannedRun(key);
@@ -23,8 +18,7 @@ public final class PreparedRun {
      * Throws {@link dev.switchyard.protocol.MalformedException} if the run is cut short. Once a leader has been given this
      * object, it may read another run only after a reply of {@code JUDGED}.
      */
-    public void read(Bytes run, Packer ofLog) {
-        packer = ofLog;
+    public void read(Bytes run) {
         fingerprints.clear();
         scanned.scan(run, fingerprints);
     }

@@ -29,9 +29,9 @@ public record Refusal(long atS, byte code, String detail, boolean asText, Bytes 
         return new Refusal(atS, Verdict.INVALID.code(), invalid.problem(), true, start);
     }
 
-    /** It shares the reader's bytes. */
+    /** It may share the reader's bytes. */
     public static Refusal of(long atS, byte code, String detail, EventReader event) {
-        return new Refusal(atS, code, detail, false, new Bytes(event.array(), event.offset(), event.length()));
+        return new Refusal(atS, code, detail, false, event.plain());
     }
 
     /** Hides the earlier refusals of an identity. In the place of an event it has the key by which lists know that. */

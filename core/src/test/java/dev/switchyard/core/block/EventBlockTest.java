@@ -20,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,8 @@ class EventBlockTest {
             "[1,{\"a\":\"]\"}]",
             "\"\\\\\"",
             "\"\\u00e9\"");
+
+    private static final Pattern STRING_OR_SPACE = Pattern.compile("(\"(?:[^\"\\\\]++|\\\\.)*+\")| ");
 
     private final RandomEvents events = new RandomEvents(1);
     private final BlockWriter writer = new BlockWriter(KEY);
@@ -85,7 +88,7 @@ class EventBlockTest {
     }
 
     @Test
-    void anyRestComesBackAsItWasSpelledAndReadsAsItsJsonDoes() {
+    void anyRestComesBackAsItWasSpelledButForSpaceAndReadsAsItsJsonDoes() {
         Random random = new Random(1);
         Dictionary names = Dictionary.empty();
         for (int i = 0; i < 60; i++) {
@@ -301,6 +304,12 @@ class EventBlockTest {
         assertThat(listed(fingerprints)).hasSameSizeAs(alike).doesNotHaveDuplicates();
     }
 
+    /** Throws unless it is JSON. */
+    private static String withoutSpace(String json) {
+        JsonValues.parse(Bytes.utf8(json));
+        return STRING_OR_SPACE.matcher(json).replaceAll("$1");
+    }
+
     private static Sample named(String tenant, String meter, String source, String id) {
         return new Sample(tenant, meter, source, id, 0, null, "");
     }
@@ -314,7 +323,9 @@ class EventBlockTest {
             assertThat(reader.next()).isTrue();
             assertThat(reader.value().isAbsent()).isEqualTo(event.value() == null);
             assertThat(reader.value().toBigDecimal()).isEqualByComparingTo(event.valueOrZero());
-            String rest = new String(reader.rest().copy(), UTF_8);
+            String stored = new String(reader.rest().copy(), UTF_8);
+            String rest =
+                    stored.equals(event.rest()) || stored.equals(withoutSpace(event.rest())) ? event.rest() : stored;
             assertThat(new Sample(
                             reader.tenant(),
                             reader.meter(),

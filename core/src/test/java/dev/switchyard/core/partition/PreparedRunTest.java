@@ -7,48 +7,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.RandomEvents;
 import dev.switchyard.core.RandomEvents.Sample;
 import dev.switchyard.core.block.Fingerprints;
-import dev.switchyard.core.block.Packer;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class PreparedRunTest {
     private static final Settings SETTINGS = Settings.of(List.of(60L), 900, 300, 2, 1);
 
-    record Lagging(int lag, ArrayDeque<Runnable> tasks) implements Packer {
-        @Override
-        public void start(Runnable task) {
-            tasks.add(task);
-            if (tasks.size() > lag) {
-                tasks.remove().run();
-            }
-        }
-
-        @Override
-        public void finish() {
-            tasks.forEach(Runnable::run);
-            tasks.clear();
-        }
-    }
-
     @Test
-    void theVerdictsAndTheLogAreTheSameHoweverFarAPackerLags() {
-        List<String> alone = history(null);
-        for (int lag : List.of(0, 1, 100)) {
-            assertThat(history(new Lagging(lag, new ArrayDeque<>())).equals(alone))
-                    .isTrue();
-        }
+    void theVerdictsAndTheLogAreTheSameWhoeverReadsARun() {
+        assertThat(history(true).equals(history(false))).isTrue();
     }
 
     /** Some events are duplicates, parked, backfilled or refused, and some runs come unprepared. */
-    private static List<String> history(@Nullable Packer packer) {
+    private static List<String> history(boolean helped) {
         Random random = new Random(1);
         RandomEvents events = new RandomEvents(1);
         EarlierKeys earlier = new EarlierKeys(() -> List.of(new KeySeeds(3, 4)));
@@ -62,9 +39,9 @@ class PreparedRunTest {
                 sent.addAll(List.copyOf(sent.subList(0, sent.size() / 10)));
                 Bytes run = RandomEvents.encode(sent);
                 PreparedRun prepared = null;
-                if (random.nextInt(4) > 0 && packer != null) {
+                if (random.nextInt(4) > 0 && helped) {
                     prepared = new PreparedRun(KEY);
-                    prepared.read(run, packer);
+                    prepared.read(run);
                 }
                 Verdict ifLate = random.nextBoolean() ? Verdict.TOO_LATE : Verdict.ADJUSTED;
                 history.add(HexFormat.of()
@@ -72,8 +49,7 @@ class PreparedRunTest {
                                 .judge(run, prepared, NOW_S, NOW_S * 1000, Intake.BACKFILL, ifLate, null, draft)
                                 .codes()));
             }
-            int mostBytes = admission.mostBytes();
-            assertThat(batch % 2 == 0 ? admission.packedBytes() : 0).isLessThanOrEqualTo(mostBytes);
+
             history.add(HexFormat.of()
                     .formatHex(admission.takeBatch(0, batch, 0, 0, null).copy()));
             history.addAll(RandomEvents.listed(draft.fingerprints));

@@ -8,7 +8,6 @@ import dev.switchyard.core.RandomEvents;
 import dev.switchyard.core.RandomEvents.Sample;
 import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
-import dev.switchyard.core.block.Packer;
 import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
@@ -66,7 +65,7 @@ class ResumedRunTest {
         Admission admission = new Admission(SETTINGS, 1, 0, KEY, store, ParkingRoom.UNLIMITED, keys);
         Bytes run = RandomEvents.encode(sent);
         PreparedRun prepared = new PreparedRun(KEY);
-        prepared.read(run, Packer.AT_ONCE);
+        prepared.read(run);
         Draft draft = new Draft(0, new Fingerprints());
 
         assertThat(admission.judge(run, prepared, NOW_S, NOW_S * 1000, Intake.LIVE, Verdict.TOO_LATE, null, draft))
@@ -113,7 +112,7 @@ class ResumedRunTest {
         private final boolean helped;
         private final Random random;
         private final List<Sample> events;
-        private final Packer packer = new PreparedRunTest.Lagging(3, new ArrayDeque<>());
+
         private final Deque<PreparedRun> spares = new ArrayDeque<>();
         private final List<Runnable> waiting = new ArrayList<>();
         private final Deque<Appended> unapplied = new ArrayDeque<>();
@@ -159,7 +158,7 @@ class ResumedRunTest {
             PreparedRun prepared =
                     helped ? Objects.requireNonNullElseGet(spares.poll(), () -> new PreparedRun(KEY)) : null;
             if (prepared != null) {
-                prepared.read(run, packer);
+                prepared.read(run);
             }
             waiting.add(() -> {
                 PartitionLeader asked = leader;

@@ -3,6 +3,7 @@ package dev.switchyard.protocol.cloudevents;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
+import dev.switchyard.protocol.PieceTable;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -17,13 +18,15 @@ final class BatchReader {
     private final Bytes body;
     private final int maxEvents;
     private final Encoder run;
+    private final @Nullable PieceTable pieces;
     private final EventScanner scanner = EventScanner.ofThread();
     private final SortedMap<Integer, String> problems = new TreeMap<>();
     private final List<InvalidEvent> invalid = new ArrayList<>();
     private @Nullable EventParser parser;
     private int count;
 
-    BatchReader(Bytes body, int maxEvents, Encoder run) {
+    BatchReader(Bytes body, int maxEvents, Encoder run, @Nullable PieceTable pieces) {
+        this.pieces = pieces;
         this.body = withSlack(Text.withoutByteOrderMark(body));
         this.maxEvents = maxEvents;
         this.run = run;
@@ -119,7 +122,7 @@ final class BatchReader {
 
     /** Appends the next value to the run, or returns why it is not a valid event. */
     private @Nullable String readEvent(JsonScanner json) {
-        if (json.peek() == '{' && json.scanEvent(scanner, run)) {
+        if (json.peek() == '{' && json.scanEvent(scanner, run, pieces)) {
             return null;
         }
         parser = parser == null ? new EventParser() : parser;
@@ -170,7 +173,7 @@ final class BatchReader {
     }
 
     private DecodedEvents result() {
-        scanner.release();
+        scanner.endBody();
         return new DecodedEvents(run.bytes(), count, problems, invalid);
     }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.PieceTable;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.Base64;
@@ -33,12 +34,16 @@ public final class CloudEvents {
      * @throws TooManyEventsException past {@code maxEvents}
      */
     public static DecodedEvents decodeJson(Bytes body, int maxEvents) {
-        return decodeJson(body, maxEvents, runFor(body));
+        return decodeJson(body, maxEvents, runFor(body), null);
     }
 
-    /** The same, into a buffer that is emptied first. The result is valid until that is next used. */
-    public static DecodedEvents decodeJson(Bytes body, int maxEvents, Encoder run) {
-        return new BatchReader(body, maxEvents, run).readJson();
+    /**
+     * The same, into a buffer that is emptied first. The result is valid until that is next used.
+     *
+     * @param pieces given if rests may be packed. The run then lacks its {@link dev.switchyard.protocol.UsedPieces#ending}.
+     */
+    public static DecodedEvents decodeJson(Bytes body, int maxEvents, Encoder run, @Nullable PieceTable pieces) {
+        return new BatchReader(body, maxEvents, run, pieces).readJson();
     }
 
     /**
@@ -47,17 +52,21 @@ public final class CloudEvents {
      * @throws TooManyEventsException past {@code maxEvents}
      */
     public static DecodedEvents decodeLines(Bytes body, int maxEvents) {
-        return decodeLines(body, maxEvents, runFor(body));
+        return decodeLines(body, maxEvents, runFor(body), null);
     }
 
-    /** The same, into a buffer that is emptied first. The result is valid until that is next used. */
-    public static DecodedEvents decodeLines(Bytes body, int maxEvents, Encoder run) {
-        return new BatchReader(body, maxEvents, run).readLines();
+    /**
+     * The same, into a buffer that is emptied first. The result is valid until that is next used.
+     *
+     * @param pieces given if rests may be packed. The run then lacks its {@link dev.switchyard.protocol.UsedPieces#ending}.
+     */
+    public static DecodedEvents decodeLines(Bytes body, int maxEvents, Encoder run, @Nullable PieceTable pieces) {
+        return new BatchReader(body, maxEvents, run, pieces).readLines();
     }
 
     /** Reads exactly one event in structured mode. Anything else is one invalid event. */
     public static DecodedEvents decodeOne(Bytes body) {
-        return new BatchReader(body, 1, runFor(body)).readOne();
+        return new BatchReader(body, 1, runFor(body), null).readOne();
     }
 
     /**

@@ -15,7 +15,6 @@ final class EventDraft {
     /** Wrapped data past this cannot fit however it is spelled, so it is refused before it is copied again and again. */
     static final int MAX_WRAPPED_BYTES = 8 * EventFormat.MAX_REST_BYTES;
 
-    private static final ThreadLocal<RestScanner> SCANNERS = ThreadLocal.withInitial(RestScanner::new);
     private static final Bytes DATA_KEY = Bytes.of("\"data\":{".getBytes(UTF_8));
     private static final Bytes VALUE_KEY = Bytes.utf8("\"value\":\"");
 
@@ -72,11 +71,8 @@ final class EventDraft {
         if (attributes.size() > EventFormat.MAX_REST_BYTES) {
             return TOO_LARGE;
         }
-        RestScanner scanner = SCANNERS.get();
-        Bytes cuts = scanner.cut(attributes.array(), 0, attributes.size());
-        EventFormat.writeUpToRest(run, timeNanos, tenant.bytes(), meter.bytes(), source.bytes(), id.bytes(), value)
-                .end(run.putRaw(attributes.bytes()), cuts.array(), cuts.length());
-        scanner.release();
+        EventFormat.write(
+                run, timeNanos, tenant.bytes(), meter.bytes(), source.bytes(), id.bytes(), value, attributes.bytes());
         return null;
     }
 

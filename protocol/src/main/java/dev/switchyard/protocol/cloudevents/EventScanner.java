@@ -3,8 +3,10 @@ package dev.switchyard.protocol.cloudevents;
 import static dev.switchyard.protocol.Decoder.fixedAt;
 
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.PieceTable;
 import dev.switchyard.protocol.Words;
 import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a plainly valid event in one pass, whatever its order, spacing, escapes and nesting. It decides nothing about any
@@ -66,17 +68,49 @@ final class EventScanner extends ValueScanner {
     private int seen;
     private boolean mayHoldEvent;
 
+    /** That of the last table. */
+    private RestPacker packer = new RestPacker(new PieceTable(0));
+
+    private boolean packing;
+
     private EventScanner() {
         super(MAX_KEYS);
     }
 
-    /** {@link #release} it after each body. */
+    /** Call {@link #endBody} after each body. */
     static EventScanner ofThread() {
         return OF_THREAD.get();
     }
 
-    /** Appends the event that starts here to the run, and returns where it ends. Or it appends nothing, and returns -1. */
-    int read(byte[] array, int from, int end, Encoder run) {
+    /**
+     * Appends the event that starts here to the run, and returns where it ends. Or it appends nothing, and returns -1.
+     *
+     * @param pieces given if its rest may be packed
+     */
+    int read(byte[] array, int from, int end, Encoder run, @Nullable PieceTable pieces) {
+        packing = pieces != null;
+        if (pieces != null) {
+            if (packer.pieces != pieces) {
+                packer = new RestPacker(pieces);
+            }
+            packer.begin(array, end);
+            packer.clear();
+        }
+        while (true) {
+            int eventEnd = scan(array, from, end, run);
+            if (eventEnd >= 0 || !packing) {
+                return eventEnd;
+            }
+            packing = false;
+        }
+    }
+
+    void endBody() {
+        release();
+        packer.release();
+    }
+
+    private int scan(byte[] array, int from, int end, Encoder run) {
         begin(array, end);
         if (from >= limit || array[from] != '{') {
             return -1;
@@ -93,7 +127,7 @@ final class EventScanner extends ValueScanner {
                 && array[at] == '}'
                 && (seen & REQUIRED) == REQUIRED
                 && !(mayHoldEvent && event.amount.isEmpty());
-        return plain && event.write(array, at - from, run) ? at + 1 : -1;
+        return plain && event.write(array, at - from, run, packing ? packer : null) ? at + 1 : -1;
     }
 
     private int member(int at) {
@@ -124,7 +158,7 @@ final class EventScanner extends ValueScanner {
             return VERSION.isAt(text, from) ? from + VERSION.length : nullEnd(from);
         } else if (DATA_KEY.isAt(text, at)) {
             int from = valueOf(Attribute.DATA.bit(), at + DATA_KEY.length);
-            return text[from] == '{' ? dataObject(from) : otherData(at, from);
+            return text[from] == '{' ? (packing ? packedData(from) : dataObject(from)) : otherData(at, from);
         } else {
             return rareMember(at);
         }
@@ -181,9 +215,11 @@ final class EventScanner extends ValueScanner {
         if (from >= limit) {
             return giveUp();
         }
-        kept.begin(member);
-        int end = value(from, depth, kept.cuts);
-        kept.end(member, end);
+        if (packing) {
+            return packer.attribute(member);
+        }
+        int end = value(from, depth);
+        kept.add(member, end);
         return end;
     }
 
@@ -221,7 +257,10 @@ final class EventScanner extends ValueScanner {
             }
             if (keyIsValue()) {
                 hasValue = true;
-                at = amount(at, valueFrom);
+                boolean kept = keyHead != VALUE;
+                int end = amount(valueFrom);
+                event.mayKeepSpelling &= !kept;
+                at = kept && end < limit ? keep(at, valueFrom, ATTRIBUTE_DEPTH + 1, event.data) : end;
             } else {
                 mayHoldEvent |= keySuggestsEvent();
                 at = keep(at, valueFrom, ATTRIBUTE_DEPTH + 1, event.data);
@@ -234,21 +273,47 @@ final class EventScanner extends ValueScanner {
         return json[at] == '}' ? at + 1 : giveUp();
     }
 
-    private int amount(int member, int from) {
-        boolean kept = keyHead != VALUE;
-        int end;
-        if (json[from] == '"') {
-            int quote = plainEnd(from + 1);
-            if (json[quote] != '"' || quote == from + 1) {
+    private int packedData(int from) {
+        RestPacker rest = packer;
+        Field field = rest.data;
+        Field amount = null;
+        int amountFrom = 0;
+        rest.enterObject();
+        int at = skipSpace(from + 1);
+        for (boolean more = json[at] != '}'; more; ) {
+            field = rest.fieldAt(at, rest.data, field);
+            if (field == null || field.role == Field.Role.UNUSUAL) {
                 return giveUp();
             }
-            event.amount.set(from + 1, quote);
-            event.mayKeepSpelling = !kept;
-            end = quote + 1;
-        } else {
-            end = literal(from);
-            event.amount.set(from, json[from] == 'n' ? from : end);
+            int valueFrom = colon(at + field.keyBytes);
+            if (field.role == Field.Role.AMOUNT) {
+                amount = field;
+                amountFrom = valueFrom;
+                at = skipSpace(amount(valueFrom));
+            } else {
+                at = skipSpace(rest.pack(field, valueFrom));
+            }
+            more = json[at] == ',';
+            at = more ? skipSpace(at + 1) : at;
         }
-        return kept ? keep(member, from, ATTRIBUTE_DEPTH + 1, event.data) : end;
+        if (at >= limit
+                || json[at] != '}'
+                || (amount != null && event.keepsSpelling(json) && rest.pack(amount, amountFrom) > limit)) {
+            return giveUp();
+        }
+        rest.leaveObject();
+        return at + 1;
+    }
+
+    private int amount(int from) {
+        if (json[from] != '"') {
+            int end = literal(from);
+            event.amount.set(from, json[from] == 'n' ? from : end);
+            return end;
+        }
+        int quote = plainEnd(from + 1);
+        event.amount.set(from + 1, quote);
+        event.mayKeepSpelling = true;
+        return json[quote] != '"' || quote == from + 1 ? giveUp() : quote + 1;
     }
 }

@@ -4,6 +4,7 @@ import static dev.switchyard.protocol.Words.ONES;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.PieceTable;
 import dev.switchyard.protocol.Words;
 import org.jspecify.annotations.Nullable;
 
@@ -58,8 +59,8 @@ final class JsonScanner {
     }
 
     /** Passes over the event that is next, if the scanner appends it to the run. */
-    boolean scanEvent(EventScanner scanner, Encoder run) {
-        int eventEnd = scanner.read(array, at, end, run);
+    boolean scanEvent(EventScanner scanner, Encoder run, @Nullable PieceTable pieces) {
+        int eventEnd = scanner.read(array, at, end, run, pieces);
         at = Math.max(at, eventEnd);
         return eventEnd >= 0;
     }

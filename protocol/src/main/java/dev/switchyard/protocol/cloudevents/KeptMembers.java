@@ -4,7 +4,6 @@ import dev.switchyard.protocol.Words;
 
 /** The members of one object that are copied into an event's {@code rest}, where one byte of punctuation precedes each. */
 final class KeptMembers {
-    final Cuts cuts = new Cuts();
 
     /** Starts and ends. Members with only a comma between them are copied as one. */
     private final int[] spans = new int[2 * (EventScanner.MAX_KEYS + Attribute.values().length)];
@@ -12,31 +11,17 @@ final class KeptMembers {
     private int bounds;
     private int lastEnd;
 
-    /** How many braces follow the last value. */
-    private int closers;
-
     void clear() {
-        cuts.count = 0;
+
         bounds = 0;
         lastEnd = Integer.MIN_VALUE;
-        closers = 0;
     }
 
     boolean isEmpty() {
         return bounds == 0;
     }
 
-    int closers() {
-        return closers;
-    }
-
-    /** Call it before the member's values are cut. */
-    void begin(int from) {
-        cuts.mark = from - 1 - closers;
-    }
-
-    void end(int from, int end) {
-        closers = end - cuts.mark;
+    void add(int from, int end) {
         if (from != lastEnd + 1) {
             spans[bounds] = from;
             bounds += 2;

@@ -1,8 +1,7 @@
 package dev.switchyard.protocol.cloudevents;
 
-import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
-import dev.switchyard.protocol.Words;
+import dev.switchyard.protocol.MalformedException;
 import org.jspecify.annotations.Nullable;
 
 /** Holds the data and extensions of events that arrive as bytes to the rules for JSON. One thread may use it. */
@@ -10,18 +9,14 @@ public final class RestCheck {
     private final RestScanner scanner = new RestScanner();
     private final EventParser parser = new EventParser();
 
-    /** Why HTTP would have refused the event's data or extensions, or that its cuts are untrue; otherwise null. */
+    /** Why HTTP would have refused the event's data or extensions; otherwise null. */
     public @Nullable String problem(EventReader event) {
-        if (event.restLength() == 0 && event.cutsLength() == 0) {
-            return null;
+        if (event.hasPackedRest()) {
+            throw new MalformedException("only a node may pack an event's data"); // A leader trusts it unread.
         }
-        Bytes cuts = scanner.cut(event.array(), event.restOffset(), event.restLength());
-        String problem = cuts.isEmpty() || scanner.hasInterpretedKey() ? parse(event) : null;
-        // A job would find other fields than the text has.
-        boolean untrue = event.cutsLength() > 0
-                && !(event.cutsLength() == cuts.length()
-                        && Words.same(event.array(), event.cutsOffset(), cuts.array(), 0, cuts.length()));
-        return problem == null && untrue ? "the event misstates where the values of its data lie" : problem;
+        return event.restLength() == 0 || scanner.isPlain(event.array(), event.restOffset(), event.restLength())
+                ? null
+                : parse(event);
     }
 
     private @Nullable String parse(EventReader event) {

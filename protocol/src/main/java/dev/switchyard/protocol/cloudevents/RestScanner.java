@@ -1,40 +1,19 @@
 package dev.switchyard.protocol.cloudevents;
 
-import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.EventFormat;
-import java.util.Arrays;
-
-/** Finds the cuts of a {@code rest} that did not come from {@link EventScanner}. */
-public final class RestScanner extends ValueScanner {
-    private final Cuts cuts = new Cuts();
-    private final byte[] written = new byte[EventFormat.MAX_CUTS * EventFormat.CUT_BYTES + Long.BYTES];
+/** Confirms quickly that a {@code rest} from a client is plainly valid. */
+final class RestScanner extends ValueScanner {
     private final Text key = new Text();
     private boolean hasInterpretedKey;
 
-    public RestScanner() {
-        // It must confirm all of that scanner's cuts, though in a rest every attribute comes before the data.
-        super(EventScanner.MAX_KEYS + EventFormat.MAX_CUTS + 1);
+    RestScanner() {
+        super(EventScanner.MAX_KEYS);
     }
 
-    /** As {@link EventFormat} spells them, and valid until the next call. Empty unless it is plainly a JSON object. */
-    public Bytes cut(byte[] rest, int offset, int length) {
-        boolean hasSlack = rest.length - offset - length >= SLACK;
-        int from = hasSlack ? offset : 0;
-        begin(hasSlack ? rest : Arrays.copyOfRange(rest, offset, offset + length + SLACK), from + length);
-        cuts.count = 0;
-        cuts.mark = from;
+    /** Whether it is a JSON object on which no other rules than those of JSON bear. False may also mean that it is unusual. */
+    boolean isPlain(byte[] rest, int offset, int length) {
+        int from = beginWithSlack(rest, offset, length);
         hasInterpretedKey = false;
-        boolean plain = json[from] == '{'
-                && value(from, 1, cuts) == limit
-                && cuts.mark < limit
-                && cuts.count <= EventFormat.MAX_CUTS
-                && cuts.writeTo(written, 0);
-        return new Bytes(written, 0, plain ? cuts.count * EventFormat.CUT_BYTES : 0);
-    }
-
-    /** Whether more rules than those of JSON may bear on the last rest. */
-    boolean hasInterpretedKey() {
-        return hasInterpretedKey || hasEscapedKey;
+        return json[from] == '{' && value(from, 1) == limit && !hasInterpretedKey && !hasEscapedKey;
     }
 
     @Override

@@ -3,15 +3,18 @@ package dev.switchyard.protocol.cloudevents;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.PackedRest;
 import dev.switchyard.protocol.Words;
 import java.time.DateTimeException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Where {@link EventScanner} found the parts of one event. It writes the bytes that {@link EventDraft} would. */
 final class ScannedEvent {
     private static final long DATA_OPENING = ValueScanner.word("\"data\":{");
     private static final long VALUE_KEY = ValueScanner.word("\"value\":");
 
-    /** For the head and a wide amount. Nothing else but the cuts is longer than its JSON. */
+    /** For the head and a wide amount. Nothing else but a packed rest is longer than its JSON. */
     static final int MOST_GROWTH_BYTES = 64 + Words.COPY_SLACK;
 
     static final class Span {
@@ -56,9 +59,14 @@ final class ScannedEvent {
         mayKeepSpelling = false;
     }
 
-    /** Appends the event. If it is not plainly valid, it appends nothing and returns false. */
-    boolean write(byte[] json, int jsonBytes, Encoder run) {
-        if (jsonBytes > 2 * EventFormat.MAX_REST_BYTES) {
+    /**
+     * Appends the event. If it is not plainly valid, it appends nothing and returns false.
+     *
+     * @param packer given if that has the rest
+     */
+    boolean write(byte[] json, int jsonBytes, Encoder run, @Nullable RestPacker packer) {
+        // The limit on a rest counts its space, which a packer drops.
+        if (jsonBytes > (packer == null ? 2 * EventFormat.MAX_REST_BYTES : EventFormat.MAX_REST_BYTES / 2)) {
             return false;
         }
         long timeNanos = readTime(json);
@@ -68,15 +76,14 @@ final class ScannedEvent {
             return false;
         }
         int start = run.size();
-        int cutBytes = (attributes.cuts.count + data.cuts.count + 1) * EventFormat.CUT_BYTES;
-        byte[] out = run.extend(jsonBytes + cutBytes + MOST_GROWTH_BYTES);
+        int packedBytes = packer == null ? 0 : packer.size();
+        byte[] out = run.extend(jsonBytes + packedBytes + MOST_GROWTH_BYTES);
         int seriesFrom = start + EventFormat.HEAD_BYTES;
         int seriesEnd = putName(nameText, meter, out, putName(nameText, tenant, out, seriesFrom));
         int sourceEnd = putName(nameText, source, out, seriesEnd);
         int idEnd = EventFormat.putId(out, sourceEnd, nameText, id.from, id.length);
         int restFrom = value.isNarrow() ? idEnd : putWideAmount(out, idEnd);
-        int restEnd = putRest(json, out, restFrom);
-        int end = putCuts(out, restEnd);
+        int restEnd = packer == null ? putRest(json, out, restFrom) : putPacked(packer, out, start, restFrom);
         int scale = EventFormat.scaleOf(value);
         Encoder.putFixedAt(out, start, timeNanos);
         Encoder.putFixedAt(out, start + Long.BYTES, scale < 0 ? 0 : value.unscaled());
@@ -84,9 +91,9 @@ final class ScannedEvent {
                 out,
                 start + 2 * Long.BYTES,
                 EventFormat.sizes(
-                        seriesEnd - seriesFrom, sourceEnd - seriesEnd, scale, restEnd - restFrom, end > restEnd));
+                        seriesEnd - seriesFrom, sourceEnd - seriesEnd, scale, restEnd - restFrom, packedBytes > 0));
         boolean fits = restEnd - restFrom <= EventFormat.MAX_REST_BYTES;
-        run.truncate(fits ? end : start);
+        run.truncate(fits ? restEnd : start);
         return fits;
     }
 
@@ -136,15 +143,31 @@ final class ScannedEvent {
         return at + scratch.size();
     }
 
+    private static int putPacked(RestPacker packer, byte[] out, int eventFrom, int from) {
+        packer.copyTo(out, from);
+        int end = from + packer.size();
+        int leastEnd = eventFrom + PackedRest.leastEventBytes(from - eventFrom + packer.mostTextBytes());
+        if (end >= leastEnd) {
+            return end;
+        }
+        Arrays.fill(out, end, leastEnd + PackedRest.HEAD_BYTES, (byte) 0);
+        return leastEnd + PackedRest.HEAD_BYTES;
+    }
+
+    /** Whether the amount does not tell how it was spelled. */
+    boolean keepsSpelling(byte[] json) {
+        return mayKeepSpelling && !Decimals.isShortest(json, amount.from, amount.length);
+    }
+
     private int putRest(byte[] json, byte[] out, int from) {
         int at = attributes.isEmpty() ? from : attributes.copy(json, out, from);
-        boolean keepsSpelling = mayKeepSpelling && !Decimals.isShortest(json, amount.from, amount.length);
+        boolean keepsSpelling = keepsSpelling(json);
         if (!data.isEmpty() || keepsSpelling) {
             int end = data.copy(json, out, at + Long.BYTES);
             end = keepsSpelling ? putSpelling(json, out, end) : end;
             out[at] = ',';
             Encoder.putFixedAt(out, at + 1, DATA_OPENING); // Its brace replaces the first member's comma.
-            data.cuts.lengthenFirstLead(attributes.closers() + Long.BYTES);
+
             out[end] = '}';
             at = end + 1;
         }
@@ -159,22 +182,10 @@ final class ScannedEvent {
     private int putSpelling(byte[] json, byte[] out, int at) {
         int quote = amount.from - 1;
         int length = amount.length + 2;
-        data.begin(quote - Long.BYTES);
-        data.cuts.add(quote, quote + length);
+
         out[at] = ',';
         Encoder.putFixedAt(out, at + 1, VALUE_KEY);
         Words.copy(json, quote, out, at + 1 + Long.BYTES, length);
         return at + 1 + Long.BYTES + length;
-    }
-
-    /** Writes none if they do not fit the format. */
-    private int putCuts(byte[] out, int at) {
-        int count = attributes.cuts.count + data.cuts.count;
-        out[at] = (byte) count;
-        boolean fit = count > 0
-                && count <= EventFormat.MAX_CUTS
-                && (attributes.isEmpty() || attributes.cuts.writeTo(out, at + 1))
-                && data.cuts.writeTo(out, at + 1 + attributes.cuts.count * EventFormat.CUT_BYTES);
-        return fit ? at + 1 + count * EventFormat.CUT_BYTES : at;
     }
 }

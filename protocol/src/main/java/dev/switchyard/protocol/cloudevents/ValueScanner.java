@@ -7,7 +7,7 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Words;
 
 /**
- * Passes over JSON that is plainly valid, a word at a time, and notes where its values lie. It gives up on anything else,
+ * Passes over JSON that is plainly valid, a word at a time. It gives up on anything else,
  * and {@link JsonScanner} then says what is wrong, if anything.
  *
  * <p>Each method takes a position and returns the next. To give up is to return a position past the limit, from which none
@@ -24,7 +24,7 @@ class ValueScanner {
     private static final long LOWER_CASE = Words.ONES * 0x20;
     private static final long DATA_BASE64 = word("data_bas");
     private static final long SPECVERSION = word("specvers");
-    private static final long ODD = 0x9E3779B97F4A7C15L;
+    static final long ODD = 0x9E3779B97F4A7C15L;
 
     byte[] json = Bytes.EMPTY.array();
     int limit;
@@ -63,6 +63,18 @@ class ValueScanner {
         openKeys = 0;
         keyBits = 0;
         hasEscapedKey = false;
+    }
+
+    /** Begins on a copy, if the array has no word before the text or no slack after it. Returns where the text then starts. */
+    final int beginWithSlack(byte[] array, int offset, int length) {
+        if (offset >= Long.BYTES && array.length - offset - length >= SLACK) {
+            begin(array, offset + length);
+            return offset;
+        }
+        byte[] copy = new byte[Long.BYTES + length + SLACK];
+        System.arraycopy(array, offset, copy, Long.BYTES, length);
+        begin(copy, Long.BYTES + length);
+        return Long.BYTES;
     }
 
     /** So that a scanner that is kept does not keep a body. */
@@ -173,7 +185,13 @@ class ValueScanner {
     private long readKey(byte[] text, int from, int length) {
         keyLength = length;
         keyHead = fixedAt(text, from) & Words.mask(length);
-        return length <= Long.BYTES ? keyHead * ODD + length : hashOfLong(text, from, length);
+        return hashOf(text, from, length);
+    }
+
+    static long hashOf(byte[] text, int from, int length) {
+        return length <= Long.BYTES
+                ? (fixedAt(text, from) & Words.firstBytes(length)) * ODD + length
+                : hashOfLong(text, from, length);
     }
 
     private boolean addKey(long hash, int firstKey) {
@@ -203,20 +221,15 @@ class ValueScanner {
         return false;
     }
 
-    /** Passes over any value. An object's values are cut one by one, and any other value as a whole. */
-    final int value(int from, int depth, Cuts cuts) {
+    /** Passes over any value. */
+    final int value(int from, int depth) {
         byte first = json[from];
-        int end;
-        if (first == '"') {
-            end = plainEnd(from + 1);
-            end = (json[end] == '"' ? end : unusualEnd(end)) + 1;
-        } else if (first == '{' || first == '[') {
-            return container(from, depth, cuts);
-        } else {
-            end = literal(from);
-        }
-        cuts.add(from, end);
-        return end;
+        return first == '"' ? string(from) : first == '{' || first == '[' ? container(from, depth) : literal(from);
+    }
+
+    final int string(int quote) {
+        int end = plainEnd(quote + 1);
+        return (json[end] == '"' ? end : unusualEnd(end)) + 1;
     }
 
     final int literal(int from) {
@@ -226,13 +239,11 @@ class ValueScanner {
         return end < 0 ? giveUp() : end;
     }
 
-    private int container(int from, int depth, Cuts cuts) {
+    private int container(int from, int depth) {
         boolean isObject = json[from] == '{';
         char closer = isObject ? '}' : ']';
         int firstKey = openKeys;
-        int cutsBefore = cuts.count;
-        int markBefore = cuts.mark;
-        int lastEnd = from;
+
         int at = skipSpace(from + 1);
         for (boolean more = json[at] != closer; more; ) {
             int valueFrom = isObject ? key(at, firstKey) : at;
@@ -242,17 +253,12 @@ class ValueScanner {
             if (isObject) {
                 noteKey(at, valueFrom, depth);
             }
-            lastEnd = value(valueFrom, depth + 1, cuts);
-            at = skipSpace(lastEnd);
+            at = skipSpace(value(valueFrom, depth + 1));
             more = json[at] == ',';
             at = more ? skipSpace(at + 1) : at;
         }
         openKeys = firstKey;
-        if (!isObject || at != lastEnd) { // Only braces may follow the last cut.
-            cuts.count = cutsBefore;
-            cuts.mark = markBefore;
-            cuts.add(from, at + 1);
-        }
+
         return at < limit && json[at] == closer && depth <= JsonScanner.MAX_DEPTH ? at + 1 : giveUp();
     }
 }

@@ -15,6 +15,8 @@ import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.MalformedException;
+import dev.switchyard.protocol.PieceTable;
+import dev.switchyard.protocol.UsedPieces;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -113,6 +115,25 @@ class CloudEventsFuzzTest {
             valid += decoded.validCount();
         }
         assertThat(valid).isBetween(ROUNDS / 4, ROUNDS * 3 / 4);
+    }
+
+    @Test
+    void aGatewayPacksADamagedEventAsItsTreeIs() {
+        PieceTable pieces = new PieceTable(1);
+        int packed = 0;
+        for (int round = 0; round < ROUNDS; round++) {
+            pieces = round % 2000 == 0 ? new PieceTable(1) : pieces;
+            byte[] event = damage(event(), random.nextInt(3));
+            DecodedEvents decoded = CloudEvents.decodeLines(Bytes.of(event), 100, new Encoder(), pieces);
+            EventReader sent = new EventReader(UsedPieces.ended(decoded.run(), pieces));
+            if (decoded.count() == 1 && sent.next() && sent.hasPackedRest()) {
+                packed++;
+                assertThat(readings(new DecodedEvents(sent.plain(), 1, decoded.problems(), List.of())))
+                        .as(() -> new String(event, UTF_8))
+                        .isEqualTo(reference(event));
+            }
+        }
+        assertThat(packed).isGreaterThan(ROUNDS / 4);
     }
 
     @Test

@@ -292,7 +292,8 @@ class CloudEventsTest {
         long before = threads.getCurrentThreadAllocatedBytes();
 
         assertThat(binary("application/octet-stream", huge).problems().get(0)).contains("128 KiB");
-        assertThat(CloudEvents.decodeJson(structured, 1, run).problems().get(0)).contains("128 KiB");
+        assertThat(CloudEvents.decodeJson(structured, 1, run, null).problems().get(0))
+                .contains("128 KiB");
 
         assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(huge.length);
     }

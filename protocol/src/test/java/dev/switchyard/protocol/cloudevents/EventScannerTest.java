@@ -2,18 +2,26 @@ package dev.switchyard.protocol.cloudevents;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.MalformedException;
+import dev.switchyard.protocol.PieceTable;
+import dev.switchyard.protocol.UsedPieces;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The scanner may leave any event to the parser, but must read those that it takes exactly as the parser does. */
@@ -39,10 +47,14 @@ class EventScannerTest {
                     + " '2027-02-30T10:05Z' {'specversion':'1.0','data':{}} {'id':1,'source':1,'type':1,'DATA':1}"
                     + " [{'specversion':1,'data':1}] '" + "n".repeat(1025) + "' " + nested("[", "]", 30) + " "
                     + nested("[", "]", 31) + " " + nested("{'a':", "}", 30) + " " + nested("{'a':", "}", 32));
+    private static final String HEAD =
+            "{'id':'i','source':'s','subject':'t','type':'m','time':'2027-01-04T10:05Z','data':".replace('\'', '"');
     private static final byte[] DAMAGE = "\"\\{}[],: \n\0019e-.né".getBytes(UTF_8);
 
     private final Random random = new Random(Long.getLong("fuzz.seed", 20270108));
     private final EventScanner scanner = EventScanner.ofThread();
+    private PieceTable pieces = new PieceTable(1);
+    private int packed;
     private boolean odd;
     private boolean spaced;
 
@@ -52,6 +64,7 @@ class EventScannerTest {
             String event = event();
             assertThat(takes(event.getBytes(UTF_8), event)).as(event).isTrue();
         }
+        assertThat(packed).isGreaterThan(ROUNDS / 8);
     }
 
     @Test
@@ -74,7 +87,7 @@ class EventScannerTest {
             for (int end = 0; end < whole.length; end++) {
                 byte[] start = Arrays.copyOf(whole, end);
                 assertThat(takes(start, event)).isFalse();
-                assertThat(scanner.read(start, 0, end, new Encoder())).isNegative();
+                assertThat(scanner.read(start, 0, end, new Encoder(), pieces)).isNegative();
             }
         }
     }
@@ -92,34 +105,36 @@ class EventScannerTest {
     }
 
     @Test
-    void cutsThatAreUntrueAreRefused() {
-        EventReader honest = sample("{\"a\":\"xy\",\"b\":{\"c\":12}}");
-        assertThat(honest.cutsLength()).isEqualTo(2 * EventFormat.CUT_BYTES);
-        for (int at = 0; at < honest.cutsLength(); at++) {
-            byte[] forged = Arrays.copyOf(honest.array(), honest.length());
-            forged[honest.cutsOffset() + at]++;
-            assertThat(new RestCheck().problem(only(Bytes.of(forged)))).contains("misstates");
-        }
+    void aClientMayNotSendAPackedRest() {
+        Encoder run = new Encoder();
+        CloudEvents.decodeJson(Bytes.utf8(HEAD + "{\"a\":1}}"), 1, run, pieces);
+
+        assertThatThrownBy(() -> new RestCheck().problem(only(run.bytes()))).isInstanceOf(MalformedException.class);
     }
 
     @Test
-    void dataWithTooManyOrTooLongValuesTravelsWithoutCuts() {
-        List<String> many = IntStream.range(0, 128)
-                .mapToObj(key -> member("k" + key, "{\"a\":1,\"b\":2}"))
-                .toList();
-        assertThat(sample(object(many.subList(1, 128))).cutsLength()).isEqualTo(254 * EventFormat.CUT_BYTES);
-        for (String data : List.of(object(many), "{\"a\":\"" + "x".repeat(70_000) + "\"}")) {
-            assertThat(sample(data).cutsLength()).isZero();
-            assertThat(sample(data).rest().copy()).asString(UTF_8).isEqualTo("{\"data\":" + data + "}");
+    void dataWithMoreOrLongerKeysAndValuesThanAPackerTakesStaysText() {
+        for (int key = 0; key < 3000; key++) {
+            String data = object(List.of(member(
+                    "k".repeat(key % 300) + key, '"' + "x".repeat(key % 500 == 0 ? 70_000 : 1) + '"')));
+            assertThat(scans((HEAD + data + "}").getBytes(UTF_8), "", pieces)).isTrue();
         }
+        assertThat(packed).isBetween(1000, 2500);
+    }
+
+    private boolean takes(byte[] event, String model) {
+        pieces = random.nextInt(100) == 0 ? new PieceTable(1) : pieces;
+        boolean asText = scans(event, model, null);
+        assertThat(scans(event, model, pieces)).as(model).isEqualTo(asText);
+        return asText;
     }
 
     /** @param model a reused buffer may hold just what a damaged event lacks */
-    private boolean takes(byte[] event, String model) {
+    private boolean scans(byte[] event, String model, @Nullable PieceTable table) {
         byte[] array = Arrays.copyOf(model.repeat(2).getBytes(UTF_8), event.length + ValueScanner.SLACK);
         System.arraycopy(event, 0, array, 0, event.length);
         Encoder scanned = new Encoder(0);
-        int end = scanner.read(array, 0, event.length, scanned);
+        int end = scanner.read(array, 0, event.length, scanned, table);
         if (end < 0) {
             assertThat(scanned.size()).isZero();
             return false;
@@ -130,10 +145,37 @@ class EventScannerTest {
         assertThat(new EventParser().read(json, parsed)).as(text).isNull();
         assertThat(end).as(text).isEqualTo(json.position());
         EventReader read = only(scanned.bytes());
-        assertThat(scanned.bytes().copy()).as(text).isEqualTo(parsed.bytes().copy());
+        if (table != null && read.hasPackedRest()) {
+            packed++;
+            read = unpacked(UsedPieces.ended(scanned.bytes(), table));
+            assertSameButForSpace(read, only(parsed.bytes()), text);
+        } else {
+            assertThat(scanned.bytes().copy()).as(text).isEqualTo(parsed.bytes().copy());
+        }
         assertThat(read.isValid()).as(text).isTrue();
         assertThat(new RestCheck().problem(read)).as(text).isNull();
         return true;
+    }
+
+    private static EventReader unpacked(Bytes run) {
+        EventReader event = new EventReader(run);
+        event.next();
+        assertThat(event.plain().length()).isLessThanOrEqualTo(event.mostPlainBytes());
+        return only(event.plain());
+    }
+
+    /** Data may stand anywhere among the attributes, but its own members keep their order. */
+    private static void assertSameButForSpace(EventReader found, EventReader expected, String text) {
+        assertThat(withRest(found, Bytes.EMPTY).copy())
+                .as(text)
+                .isEqualTo(withRest(expected, Bytes.EMPTY).copy());
+        assertThat(attributes(found)).as(text).isEqualTo(attributes(expected));
+    }
+
+    private static Map<String, String> attributes(EventReader event) {
+        return Json.decode(event.rest(), JsonNode.class).properties().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, member -> member.getValue().toString()));
     }
 
     private static String parsersProblem(EventReader event) {
@@ -145,12 +187,7 @@ class EventScannerTest {
     }
 
     private static EventReader sample(String data) {
-        String head = "{'id':'i','source':'s','subject':'t','type':'m','time':'2027-01-04T10:05Z','data':";
-        return only(CloudEvents.decodeOne(new Bytes(
-                        Arrays.copyOf((head.replace('\'', '"') + data + "}").getBytes(UTF_8), data.length() + 256),
-                        0,
-                        head.length() + data.length() + 1))
-                .run());
+        return only(CloudEvents.decodeOne(Bytes.utf8(HEAD + data + "}")).run());
     }
 
     private static Bytes withRest(EventReader event, Bytes rest) {

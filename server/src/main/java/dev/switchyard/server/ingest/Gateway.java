@@ -2,7 +2,9 @@ package dev.switchyard.server.ingest;
 
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.PieceTable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Takes events for any partition to that partition's leader. Any thread may call it, and it never blocks. */
 public interface Gateway {
@@ -13,7 +15,12 @@ public interface Gateway {
      * @param events a run in {@link EventFormat} of any length, which is copied: the caller may reuse its array
      * @param count how many events it has
      */
-    CompletableFuture<BatchResult> submit(Bytes events, int count);
+    default CompletableFuture<BatchResult> submit(Bytes events, int count) {
+        return submit(events, count, null);
+    }
+
+    /** The same, for events whose rests may be packed with these pieces. */
+    CompletableFuture<BatchResult> submit(Bytes events, int count, @Nullable PieceTable pieces);
 
     /** As {@link #submit}, but an event that is too late and has never counted becomes an adjustment. */
     CompletableFuture<BatchResult> backfill(Bytes events, int count);

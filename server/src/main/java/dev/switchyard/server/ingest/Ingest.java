@@ -4,6 +4,7 @@ import dev.switchyard.client.BatchResult;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.PieceTable;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.routing.Carrier;
@@ -37,6 +38,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A node's way in for events: its gateway, and its side of the protocol that clients and other gateways speak. */
 public final class Ingest implements AutoCloseable {
@@ -171,8 +173,8 @@ public final class Ingest implements AutoCloseable {
     public Gateway gateway() {
         return new Gateway() {
             @Override
-            public CompletableFuture<BatchResult> submit(Bytes events, int count) {
-                return toLeaders.submit(events, count, Map.of());
+            public CompletableFuture<BatchResult> submit(Bytes events, int count, @Nullable PieceTable pieces) {
+                return toLeaders.submit(events, count, Map.of(), pieces);
             }
 
             @Override

@@ -1,28 +1,23 @@
 package dev.switchyard.server.partition;
 
 import dev.switchyard.core.block.IdentityKey;
-import dev.switchyard.core.block.Packer;
 import dev.switchyard.core.partition.PreparedRun;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Verdicts;
-import dev.switchyard.server.runtime.Pools;
 import java.util.Deque;
-import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
-/** Takes over half of the work on a large run from its log's one thread, which otherwise caps the rate. See journal/one-scan.md. */
-final class RunHelpers implements AutoCloseable {
-    /** A smaller run is not worth a helper's wake-up. Fault tests, whose runs are small, can lower it. */
-    private static final int LEAST_BYTES = Integer.getInteger("switchyard.leastHelpedBytes", 96 << 10);
+/** Has a large run read and hashed by the thread that received it, since its log's one thread caps the rate. */
+final class RunHelpers {
+    /** A log whose runs are smaller has time for them. */
+    private static final int LEAST_BYTES = 48 << 10;
 
-    /** Routers send no larger ones. */
-    private static final int MOST_BYTES = 256 << 10;
+    /** A router's largest chunk, and usual pieces. */
+    private static final int MOST_BYTES = 320 << 10;
 
     private static final int LEAST_CORES = 4;
 
@@ -32,16 +27,15 @@ final class RunHelpers implements AutoCloseable {
     private static final int MOST_RUNS = 512;
 
     private final IdentityKey key;
-    private final ExecutorService pool;
+
     private final Semaphore room;
-    private final Map<Integer, Packer> packersByLog = new ConcurrentHashMap<>();
 
     /** Newest first, since those are still in a cache. */
     private final Deque<PreparedRun> spares = new ConcurrentLinkedDeque<>();
 
     RunHelpers(IdentityKey key, int cores) {
         this.key = key;
-        pool = Pools.start("packers", Math.max(1, cores / LEAST_CORES), Thread.NORM_PRIORITY);
+
         long runs = Math.min(MOST_RUNS, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_RUN);
         room = new Semaphore(cores < LEAST_CORES ? 0 : (int) runs);
     }
@@ -54,7 +48,7 @@ final class RunHelpers implements AutoCloseable {
         }
         PreparedRun prepared = Objects.requireNonNullElseGet(spares.poll(), () -> new PreparedRun(key));
         try {
-            prepared.read(run, packersByLog.computeIfAbsent(log, absent -> new PoolPacker(pool)));
+            prepared.read(run);
             return prepared;
         } catch (MalformedException leftToTheLeader) {
             room.release();
@@ -64,14 +58,11 @@ final class RunHelpers implements AutoCloseable {
 
     void answered(PreparedRun prepared, Verdicts.Outcome outcome) {
         if (outcome == Verdicts.Outcome.JUDGED) {
-            prepared.read(Bytes.EMPTY, Packer.AT_ONCE); // It would keep the request's array.
+            prepared.read(Bytes.EMPTY); // It would keep the request's array.
             spares.push(prepared);
         }
         room.release();
     }
 
-    @Override
-    public void close() {
-        pool.shutdownNow();
-    }
+    void close() {}
 }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.block.IdentityKey;
-import dev.switchyard.core.block.Packer;
 import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.Deferred;
@@ -118,7 +117,7 @@ class IndexedSplitTest {
             for (int round = firstRound; round < endRound; round++) {
                 tick();
                 Bytes run = ownEvents(round);
-                prepared.read(run, Packer.AT_ONCE);
+                prepared.read(run);
                 List<Verdicts> replies = new ArrayList<>();
                 long realTimeMs = timeline.timeS() * 1000;
                 Deferred waiting = leader.submit(run, prepared, Intake.LIVE, realTimeMs, nowMs, replies::add);

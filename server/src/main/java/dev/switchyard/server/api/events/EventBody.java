@@ -3,6 +3,7 @@ package dev.switchyard.server.api.events;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
+import dev.switchyard.protocol.PieceTable;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
 import dev.switchyard.protocol.cloudevents.DecodedEvents;
 import dev.switchyard.protocol.cloudevents.TooManyEventsException;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The CloudEvents HTTP binding: what the headers say about how to read a body. */
 final class EventBody {
@@ -35,7 +37,7 @@ final class EventBody {
     private EventBody() {}
 
     /** @param body inflated. The result may lie in it and in {@code run}. */
-    static DecodedEvents decode(HttpHeaders headers, Bytes body, Encoder run) {
+    static DecodedEvents decode(HttpHeaders headers, Bytes body, Encoder run, @Nullable PieceTable pieces) {
         String contentType = headers.get(HttpHeaderNames.CONTENT_TYPE);
         String mediaType =
                 contentType == null ? "" : contentType.split(";", 2)[0].strip().toLowerCase(Locale.ROOT);
@@ -50,9 +52,9 @@ final class EventBody {
                         "application/cloudevents+json",
                         "application/cloudevents-batch+json",
                         "",
-                        CURL_DEFAULT -> CloudEvents.decodeJson(requireUtf8(body), MAX_EVENTS, run);
+                        CURL_DEFAULT -> CloudEvents.decodeJson(requireUtf8(body), MAX_EVENTS, run, pieces);
                 case "application/x-ndjson", "application/ndjson", "application/jsonl", "application/x-jsonlines" ->
-                    CloudEvents.decodeLines(requireUtf8(body), MAX_EVENTS, run);
+                    CloudEvents.decodeLines(requireUtf8(body), MAX_EVENTS, run, pieces);
                 default ->
                     throw new Problem(
                             415,

@@ -3,6 +3,7 @@ package dev.switchyard.server.api.events;
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.PieceTable;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.cloudevents.DecodedEvents;
 import dev.switchyard.server.http.Access;
@@ -45,6 +46,7 @@ public final class EventsRoute {
     private final VerdictWriter.Texts texts;
     private final Route.BodyRoom bodies;
     private final DecodeRoom room;
+    private final GatewayPieces pieces = new GatewayPieces();
 
     public EventsRoute(
             Settings settings,
@@ -139,25 +141,27 @@ public final class EventsRoute {
 
     private CompletableFuture<Response> submit(Request request, Bytes body, Encoder run) {
         boolean backfill = request.flag("backfill");
-        DecodedEvents events = EventBody.decode(request.headers(), body, run);
+        PieceTable table = backfill ? null : pieces.current();
+        DecodedEvents events = EventBody.decode(request.headers(), body, run, table);
         VerdictWriter writer = new VerdictWriter(texts, events.count(), events.problems(), metrics, bodies.bytes());
         if (events.invalid().isEmpty()) {
-            return judge(events, backfill).thenApplyAsync(writer::write, request.network());
+            return judge(events, backfill, table).thenApplyAsync(writer::write, request.network());
         }
         long heldBytes = Math.min(
                 events.invalid().size() * BYTES_PER_PROBLEM, bodies.bytes().capacity() / 2);
         bodies.takeOrRefuse(heldBytes);
-        return judge(events, backfill)
+        return judge(events, backfill, table)
                 .thenCombineAsync(
                         invalid.keep(events.invalid(), 0), (judged, kept) -> writer.write(judged), request.network())
                 .whenComplete((response, failure) -> bodies.bytes().give(heldBytes));
     }
 
-    private CompletableFuture<? extends @Nullable BatchResult> judge(DecodedEvents events, boolean backfill) {
+    private CompletableFuture<? extends @Nullable BatchResult> judge(
+            DecodedEvents events, boolean backfill, @Nullable PieceTable table) {
         return events.validCount() == 0
                 ? CompletableFuture.<@Nullable BatchResult>completedFuture(null)
                 : backfill
                         ? gateway.backfill(events.run(), events.validCount())
-                        : gateway.submit(events.run(), events.validCount());
+                        : gateway.submit(events.run(), events.validCount(), table);
     }
 }

@@ -1,8 +1,5 @@
-package dev.switchyard.core.block;
+package dev.switchyard.protocol;
 
-import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.Words;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * Fixed text with lower-case hex digits at fixed places, as in hashes, UUIDs, trace ids and the names of machines. A text that
  * fits is stored as half a byte for each character from the first such digit to the last.
  */
-final class HexPattern {
+public final class HexPattern {
     /** Stands for a digit in {@link #text}. No JSON has this byte. */
     private static final byte DIGIT = 0;
 
@@ -19,8 +16,8 @@ final class HexPattern {
     private static final int LEAST_DIGITS = 6;
     private static final byte[] DIGITS = Bytes.utf8("0123456789abcdef").array();
 
-    final byte[] text;
-    final int packedBytes;
+    public final byte[] text;
+    public final int packedBytes;
 
     private final int firstDigit;
 
@@ -49,7 +46,7 @@ final class HexPattern {
     }
 
     /** The pattern that others like this text are likely to have; null if it has few digits. */
-    static @Nullable HexPattern guess(byte[] sample, int from, int length) {
+    public static @Nullable HexPattern guess(byte[] sample, int from, int length) {
         if (length < LEAST_DIGITS || length > MAX_BYTES) {
             return null;
         }
@@ -68,7 +65,7 @@ final class HexPattern {
     }
 
     /** Writes {@link #packedBytes}, and up to as many as the text has after them. Returns whether the text fits. */
-    boolean pack(byte[] json, int from, int length, byte[] out, int at) {
+    public boolean pack(byte[] json, int from, int length, byte[] out, int at) {
         if (length != text.length || !Words.same(json, from, text, 0, firstDigit)) {
             return false;
         }
@@ -91,7 +88,7 @@ final class HexPattern {
         }
     }
 
-    static byte digitAt(Bytes packed, int place) {
+    public static byte digitAt(Bytes packed, int place) {
         return DIGITS[packed.array()[packed.offset() + place / 2] >>> (place % 2 == 0 ? 4 : 0) & 0xF];
     }
 }

@@ -12,18 +12,18 @@ import java.util.Map;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-class EventDataCutsTest {
+class EventDataTest {
     private static final List<String> KEYS =
             List.of("", "\0", "a", "a\0", "é\"", "data", "k".repeat(245), "k".repeat(300));
     private static final List<Object> VALUES = List.of(
             "", "}\\\n😀", -7L, 1e21, new BigDecimal("1E+3"), true, "x".repeat(300), Map.of("a", Map.of()), List.of(1));
 
     @Test
-    void aNodeConfirmsTheCutsOfAnyValidData() {
+    void aNodeAcceptsAnyValidData() {
         Random random = new Random(1);
         RestCheck check = new RestCheck();
         EventBatch batch = new EventBatch();
-        int cut = 0;
+
         for (int round = 0; round < 2000; round++) {
             Map<String, Object> data = new HashMap<>();
             for (int key = random.nextInt(4); key > 0; key--) {
@@ -37,8 +37,6 @@ class EventDataCutsTest {
             EventReader sent = new EventReader(batch.encoded());
             assertThat(sent.next()).isTrue();
             assertThat(check.problem(sent)).as("%s", data).isNull();
-            cut += sent.cutsLength() > 0 ? 1 : 0;
         }
-        assertThat(cut).isGreaterThan(500);
     }
 }

@@ -1,22 +1,24 @@
-package dev.switchyard.core.block;
+package dev.switchyard.protocol.cloudevents;
+
+import static dev.switchyard.protocol.PackedRest.HEAD_BYTES;
 
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.HexPattern;
+import dev.switchyard.protocol.PackedRest;
+import dev.switchyard.protocol.Piece;
+import dev.switchyard.protocol.PieceTable;
 import dev.switchyard.protocol.Words;
 import java.util.Arrays;
 import java.util.BitSet;
 
-/** Stores the values that follow one lead, and learns from them which {@link Piece}s are worth defining. */
-final class ValueWriter {
+/** Packs the values that follow one lead, and learns from them which {@link Piece}s are worth defining. */
+final class ValuePacker {
     /** In the place of a position, if a value needs a piece for which there is no room. */
     static final int NO_PIECE = -1;
 
     /** A field with more values than this is no list of choices. */
     private static final int MAX_WORDS = 512;
-
-    /** An event's head is as long, so these bytes can always be read. */
-    private static final int QUICK_LEAD_BYTES = 3 * Long.BYTES;
 
     /** Values as short as this are seldom unique. */
     private static final int SHORT_WORD_BYTES = "false".length();
@@ -27,16 +29,10 @@ final class ValueWriter {
     private static final int MAX_PREFIX_BYTES = 128;
     private static final int MAX_DECIMAL_BYTES = 17;
 
-    /** That of the lead which followed this one last. */
-    ValueWriter next = this;
-
+    final int leadBytes;
     private final Bytes lead;
 
-    /** The last three words of the lead, in which what comes before a shorter one is masked out. */
-    private final long[] leadWords = new long[6];
-
-    private final NewPieces pieces;
-    private final UsualPieces usual;
+    private final PieceTable pieces;
 
     private final TextTable words = new TextTable();
 
@@ -60,42 +56,33 @@ final class ValueWriter {
     private int stringPiece;
     private int jsonPiece;
 
-    ValueWriter(Bytes lead, NewPieces pieces, UsualPieces usual) {
+    ValuePacker(Bytes lead, PieceTable pieces) {
         this.lead = lead;
-        this.usual = usual;
+        leadBytes = lead.length();
         this.pieces = pieces;
-        for (int back = 0; back < Math.min(lead.length(), QUICK_LEAD_BYTES); back++) {
-            int shift = ~back * Byte.SIZE;
-            leadWords[back / Long.BYTES] |= (lead.array()[lead.end() - 1 - back] & 0xFFL) << shift;
-            leadWords[3 + back / Long.BYTES] |= 0xFFL << shift;
-        }
     }
 
-    /** Whether a value in an event has this lead. For a long lead it says no. */
-    boolean leadsTo(byte[] json, int valueFrom, int leadLength) {
-        long[] expected = leadWords;
-        long difference = ((Decoder.fixedAt(json, valueFrom - Long.BYTES) ^ expected[0]) & expected[3])
-                | ((Decoder.fixedAt(json, valueFrom - 2 * Long.BYTES) ^ expected[1]) & expected[4])
-                | ((Decoder.fixedAt(json, valueFrom - 3 * Long.BYTES) ^ expected[2]) & expected[5]);
-        return (difference | (leadLength ^ lead.length())) == 0 && leadLength <= QUICK_LEAD_BYTES;
-    }
-
-    /** Writes a valid JSON value as a piece's number and what follows that. Returns where those end, or {@link #NO_PIECE}. */
+    /** Writes a valid JSON value as a {@link PackedRest} has it. Returns where that ends, or {@link #NO_PIECE}. */
     int write(byte[] json, int from, int length, byte[] out, int at) {
         byte first = json[from];
         if (first >= '-' && first <= '9') {
             return writeNumber(json, from, length, out, at);
         }
-        int word = wordCredit > 0 ? wordPiece(json, from, length) : NewPieces.NONE;
-        if (word != NewPieces.NONE) {
-            return Encoder.putVarintAt(out, at, word);
+        int word = wordCredit > 0 ? wordPiece(json, from, length) : PieceTable.NONE;
+        if (word != PieceTable.NONE) {
+            return end(word, out, at, at + HEAD_BYTES);
         }
         return first == '"' ? writeString(json, from + 1, length - 2, out, at) : writeJson(json, from, length, out, at);
     }
 
+    private static int end(int piece, byte[] out, int at, int end) {
+        PackedRest.putHead(out, at, piece, end - at - HEAD_BYTES);
+        return piece == PieceTable.NONE ? NO_PIECE : end;
+    }
+
     private int wordPiece(byte[] json, int from, int length) {
         if (length > TextTable.MAX_TEXT_BYTES) {
-            return NewPieces.NONE;
+            return PieceTable.NONE;
         }
         int known = words.find(json, from, length);
         if (known == TextTable.ABSENT) {
@@ -109,10 +96,10 @@ final class ValueWriter {
         wordCredit--;
         int bit = words.hashOfMissed() % SIGHTING_BITS;
         int piece = (length <= SHORT_WORD_BYTES || sighted.get(bit)) && words.size() < MAX_WORDS
-                ? pieces.define(Piece.WORD, lead, new Bytes(json, from, length))
-                : NewPieces.NONE;
+                ? pieces.number(Piece.WORD, lead, new Bytes(json, from, length))
+                : PieceTable.NONE;
         sighted.set(bit);
-        if (piece != NewPieces.NONE) {
+        if (piece != PieceTable.NONE) {
             words.addMissed(json, from, length, piece);
         }
         return piece;
@@ -146,24 +133,20 @@ final class ValueWriter {
     }
 
     private int writeDecimal(long digits, int scale, byte[] out, int at) {
-        if (decimalPieces[scale] == NewPieces.NONE) {
-            decimalPieces[scale] = pieces.define(Piece.DECIMAL, lead, Bytes.of(new byte[] {(byte) scale}));
+        if (decimalPieces[scale] == PieceTable.NONE) {
+            decimalPieces[scale] = pieces.number(Piece.DECIMAL, lead, Bytes.of(new byte[] {(byte) scale}));
         }
-        int piece = decimalPieces[scale];
-        usual.used(piece);
-        return piece == NewPieces.NONE ? NO_PIECE : Encoder.putSignedAt(out, usual.putNumber(piece, out, at), digits);
+        return end(decimalPieces[scale], out, at, Encoder.putSignedAt(out, at + HEAD_BYTES, digits));
     }
 
     /** Takes the string's inside. */
     private int writeString(byte[] json, int from, int length, byte[] out, int at) {
         for (int i = 0; i < patternCount || addPattern(json, from, length); i++) {
-            int digitsAt = usual.putNumber(patternPieces[i], out, at);
-            if (patterns[i].pack(json, from, length, out, digitsAt)) {
-                usual.used(patternPieces[i]);
-                return digitsAt + patterns[i].packedBytes;
+            if (patterns[i].pack(json, from, length, out, at + HEAD_BYTES)) {
+                return end(patternPieces[i], out, at, at + HEAD_BYTES + patterns[i].packedBytes);
             }
         }
-        if (stringPiece == NewPieces.NONE
+        if (stringPiece == PieceTable.NONE
                 || length < prefix.length()
                 || !Words.same(json, from, prefix.array(), 0, prefix.length())) {
             choosePrefix(json, from, length);
@@ -177,8 +160,8 @@ final class ValueWriter {
         }
         guesses++;
         HexPattern pattern = HexPattern.guess(json, from, length);
-        int piece = pattern == null ? NewPieces.NONE : pieces.define(Piece.HEX, lead, Bytes.of(pattern.text));
-        if (pattern == null || piece == NewPieces.NONE) {
+        int piece = pattern == null ? PieceTable.NONE : pieces.number(Piece.HEX, lead, Bytes.of(pattern.text));
+        if (pattern == null || piece == PieceTable.NONE) {
             return false;
         }
         patternPieces[patternCount] = piece;
@@ -187,23 +170,23 @@ final class ValueWriter {
     }
 
     private void choosePrefix(byte[] json, int from, int length) {
-        int shared = stringPiece == NewPieces.NONE
+        int shared = stringPiece == PieceTable.NONE
                 ? Math.min(length, MAX_PREFIX_BYTES)
                 : Arrays.mismatch(json, from, from + length, prefix.array(), 0, prefix.length());
         prefix = new Bytes(Arrays.copyOfRange(json, from, from + shared + Long.BYTES), 0, shared);
-        stringPiece = pieces.define(Piece.STRING, lead, prefix);
+        stringPiece = pieces.number(Piece.STRING, lead, prefix);
     }
 
     private int writeJson(byte[] json, int from, int length, byte[] out, int at) {
-        if (jsonPiece == NewPieces.NONE) {
-            jsonPiece = pieces.define(Piece.JSON, lead, Bytes.EMPTY);
+        if (jsonPiece == PieceTable.NONE) {
+            jsonPiece = pieces.number(Piece.JSON, lead, Bytes.EMPTY);
         }
         return writeText(jsonPiece, json, from, length, out, at);
     }
 
     private static int writeText(int piece, byte[] json, int from, int length, byte[] out, int at) {
-        int textAt = Encoder.putVarintAt(out, Encoder.putVarintAt(out, at, piece), length);
+        int textAt = Encoder.putVarintAt(out, at + HEAD_BYTES, length);
         Words.copy(json, from, out, textAt, length);
-        return piece == NewPieces.NONE ? NO_PIECE : textAt + length;
+        return end(piece, out, at, textAt + length);
     }
 }

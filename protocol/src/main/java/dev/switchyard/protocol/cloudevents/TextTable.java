@@ -1,4 +1,4 @@
-package dev.switchyard.core.block;
+package dev.switchyard.protocol.cloudevents;
 
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;

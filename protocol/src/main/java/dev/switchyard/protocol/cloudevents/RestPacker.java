@@ -1,0 +1,183 @@
+package dev.switchyard.protocol.cloudevents;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.PackedRest;
+import dev.switchyard.protocol.PieceTable;
+import dev.switchyard.protocol.Words;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks JSON and turns it into a {@link PackedRest}, in one pass. It remembers each key as a {@link Field}, so that one
+ * comparison finds the key's end, whether it is repeated, and how its values are packed. Space between tokens is dropped.
+ */
+public final class RestPacker extends ValueScanner {
+    /** An object that lies deeper is one value. */
+    private static final int MAX_DEPTH = 7;
+
+    private static final int MAX_LEADS = 2048;
+
+    /** Storing a reference costs a write barrier, and where fields come in any order it gains nothing. A prime. */
+    private static final int MISSES_PER_CHANGE = 31;
+
+    /** For a value's head and length, and for copies of whole words. */
+    private static final int SPARE_BYTES = 16 + Words.COPY_SLACK;
+
+    // The parts of a lead's code.
+    private static final int OPENS_ONE = 1;
+    private static final int CLOSES_ONE = MAX_DEPTH + 1;
+    private static final int BEGINS_REST = CLOSES_ONE * CLOSES_ONE;
+
+    final PieceTable pieces;
+    private final Fields fields = new Fields();
+    final Field data = fields.add(fields.root, Bytes.utf8("\"data\""));
+    private int leads;
+    private int misses;
+
+    // Of the rest that is being packed.
+    private long serial;
+    private byte[] out = new byte[256];
+    private int size;
+    private int textBytes;
+    private int nextLead;
+
+    public RestPacker(PieceTable pieces) {
+        super(EventScanner.MAX_KEYS);
+        this.pieces = pieces;
+    }
+
+    /** Valid until the next call. Empty unless it is plainly a JSON object with members, for whose pieces there is room. */
+    public Bytes pack(byte[] rest, int offset, int length) {
+        int from = beginWithSlack(rest, offset, length);
+        clear();
+        boolean packed = json[from] == '{' && members(fields.root, skipSpace(from + 1)) == limit;
+        return new Bytes(out, 0, packed ? size : 0);
+    }
+
+    void clear() {
+        serial++;
+        size = 0;
+        textBytes = 0;
+        nextLead = BEGINS_REST;
+    }
+
+    int size() {
+        return size;
+    }
+
+    /** No less than the length of the rest as JSON. */
+    int mostTextBytes() {
+        return textBytes + MAX_DEPTH;
+    }
+
+    /** It needs the room of {@link Words#copy}. */
+    void copyTo(byte[] run, int at) {
+        Words.copy(out, 0, run, at, size);
+    }
+
+    /** Packs one member of the rest itself. */
+    int attribute(int at) {
+        Field field = fieldAt(at, fields.root, fields.root);
+        return field == null ? giveUp() : pack(field, colon(at + field.keyBytes));
+    }
+
+    /**
+     * Null if no plain key starts here, or its object has had it already.
+     *
+     * @param last the member before it, or the object itself
+     */
+    @Nullable
+    Field fieldAt(int at, Field object, Field last) {
+        Field guess = last == object ? object.firstMember : last.next;
+        Field field = guess.isMemberOf(object) && guess.isAt(json, at, limit) ? guess : lookUp(at, object, last);
+        return field != null && at < limit && field.occursFirstIn(serial) ? field : null;
+    }
+
+    private @Nullable Field lookUp(int at, Field object, Field last) {
+        int end = json[at] == '"' ? string(at) : giveUp();
+        Field field = end < limit ? fields.find(object, json, at, end - at) : null;
+        if (field != null && ++misses % MISSES_PER_CHANGE == 0) {
+            if (last == object) {
+                object.firstMember = field;
+            } else {
+                last.next = field;
+            }
+        }
+        return field;
+    }
+
+    /** From a member's value to its end. */
+    int pack(Field field, int from) {
+        if (from >= limit) {
+            return giveUp();
+        }
+        if (json[from] == '{' && field.depth < MAX_DEPTH && json[skipSpace(from + 1)] != '}') {
+            enterObject();
+            int end = members(field, skipSpace(from + 1));
+            leaveObject();
+            return end;
+        }
+        int end = value(from, field.depth + 1);
+        return end < limit && write(field, from, end - from) ? end : giveUp();
+    }
+
+    private int members(Field object, int from) {
+        Field field = object;
+        int at = from;
+        for (boolean more = true; more; ) {
+            field = fieldAt(at, object, field);
+            if (field == null) {
+                return giveUp();
+            }
+            at = skipSpace(pack(field, colon(at + field.keyBytes)));
+            more = json[at] == ',';
+            at = more ? skipSpace(at + 1) : at;
+        }
+        return at < limit && json[at] == '}' ? at + 1 : giveUp();
+    }
+
+    void enterObject() {
+        nextLead += OPENS_ONE;
+    }
+
+    /** One that got no value is left out. */
+    void leaveObject() {
+        nextLead += nextLead % CLOSES_ONE == 0 ? CLOSES_ONE : -OPENS_ONE;
+    }
+
+    private boolean write(Field field, int from, int length) {
+        ValuePacker values = field.valuesAfter(nextLead);
+        values = values != null ? values : newPacker(field);
+        if (values == null || length > PackedRest.MAX_VALUE_BYTES - SPARE_BYTES) {
+            return false;
+        }
+        if (out.length - size < length + SPARE_BYTES) {
+            out = Arrays.copyOf(out, 2 * size + length + SPARE_BYTES);
+        }
+        int end = values.write(json, from, length, out, size);
+        size = Math.max(size, end);
+        textBytes += values.leadBytes + length;
+        nextLead = 0;
+        return end != ValuePacker.NO_PIECE;
+    }
+
+    private @Nullable ValuePacker newPacker(Field field) {
+        if (leads == MAX_LEADS) {
+            return null;
+        }
+        leads++;
+        Encoder lead = new Encoder().putUtf8(nextLead >= BEGINS_REST ? "{" : "}".repeat(nextLead / CLOSES_ONE) + ",");
+        ValuePacker values =
+                new ValuePacker(appendKeys(field, nextLead % CLOSES_ONE, lead).bytes(), pieces);
+        field.add(nextLead, values);
+        return values;
+    }
+
+    private static Encoder appendKeys(Field field, int opened, Encoder lead) {
+        if (opened > 0) {
+            appendKeys(field.parent, opened - 1, lead).putByte('{');
+        }
+        return lead.putRaw(field.key).putByte(':');
+    }
+}
