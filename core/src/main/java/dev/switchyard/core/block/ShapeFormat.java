@@ -1,9 +1,9 @@
 package dev.switchyard.core.block;
 
-import dev.switchyard.protocol.HexPattern;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.HexPattern;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;

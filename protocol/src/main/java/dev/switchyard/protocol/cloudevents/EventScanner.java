@@ -88,21 +88,80 @@ final class EventScanner extends ValueScanner {
      * @param pieces given if its rest may be packed
      */
     int read(byte[] array, int from, int end, Encoder run, @Nullable PieceTable pieces) {
+        begin(array, end);
         packing = pieces != null;
         if (pieces != null) {
             if (packer.pieces != pieces) {
                 packer = new RestPacker(pieces);
             }
-            packer.begin(array, end);
-            packer.clear();
-        }
-        while (true) {
-            int eventEnd = scan(array, from, end, run);
-            if (eventEnd >= 0 || !packing) {
+
+            int eventEnd = readPacking(from, run);
+            if (eventEnd >= 0) {
                 return eventEnd;
             }
             packing = false;
         }
+        return scan(from, run);
+    }
+
+    private int readPacking(int from, Encoder run) {
+        Layouts layouts = packer.layouts;
+        if (layouts.isWorthTrying()) {
+            int end = followLayout(from);
+            if (end >= 0) {
+                layouts.hit();
+                return event.write(json, end - from, run, packer) ? end : -1;
+            }
+            layouts.missed();
+        }
+        packer.begin(json, limit);
+        packer.clear();
+        int end = scan(from, run);
+        if (end >= 0 && !event.keepsSpelling(json)) {
+            layouts.learn(json, from, end);
+        }
+        layouts.endLearning();
+        return end;
+    }
+
+    /** Finds the values of an event that is laid out as an earlier one was. Returns where it ends, or -1. */
+    private int followLayout(int from) {
+        byte[] text = json;
+        event.clear();
+        packer.clear();
+        Layouts.Step step = packer.layouts.first();
+        for (int at = from; at < limit; step = step.next) {
+            long first = fixedAt(text, at);
+            long second = fixedAt(text, at + Long.BYTES);
+            while (step != null && !step.begins(first, second)) {
+                step = step.otherwise;
+            }
+            if (step == null) {
+                break;
+            }
+            at += step.length;
+            if (step.value.kind() == Layouts.END) {
+                return at <= limit && !event.keepsSpelling(text) ? at : -1;
+            }
+            at = readAs(step.value, at);
+        }
+        return -1;
+    }
+
+    private int readAs(Layouts.Value value, int from) {
+        ScannedEvent.Span name = value.name();
+        ValuePacker values = value.packer();
+        if (name != null) {
+            return name(from, name);
+        }
+        if (values == null) {
+            return value.kind() == Layouts.TIME ? time(from) : value.kind() == Layouts.AMOUNT ? amount(from) : from;
+        }
+        // An object's members are packed one by one, and an attribute that is null is left out.
+        byte first = json[from];
+        boolean isOneValue = first == '{' ? json[from + 1] == '}' : first != 'n' || value.depth() > 1;
+        int end = isOneValue ? value(from, value.depth() + 1) : giveUp();
+        return end < limit && packer.write(values, json, from, end - from) ? end : giveUp();
     }
 
     void endBody() {
@@ -110,8 +169,9 @@ final class EventScanner extends ValueScanner {
         packer.release();
     }
 
-    private int scan(byte[] array, int from, int end, Encoder run) {
-        begin(array, end);
+    private int scan(int from, Encoder run) {
+        byte[] array = json;
+        begin(array, limit);
         if (from >= limit || array[from] != '{') {
             return -1;
         }
@@ -152,7 +212,8 @@ final class EventScanner extends ValueScanner {
             bit = TYPE;
             keyEnd = at + TYPE_KEY.length;
         } else if (TIME_KEY.isAt(text, at)) {
-            return time(valueOf(TIME, at + TIME_KEY.length));
+            int from = valueOf(TIME, at + TIME_KEY.length);
+            return noted(Layouts.TIME, null, from, time(from));
         } else if (VERSION_KEY.isAt(text, at)) {
             int from = valueOf(Attribute.SPECVERSION.bit(), at + VERSION_KEY.length);
             return VERSION.isAt(text, from) ? from + VERSION.length : nullEnd(from);
@@ -162,7 +223,13 @@ final class EventScanner extends ValueScanner {
         } else {
             return rareMember(at);
         }
-        return name(valueOf(bit, keyEnd), name);
+        int from = valueOf(bit, keyEnd);
+        return noted(Layouts.NAME, name, from, name(from, name));
+    }
+
+    private int noted(int kind, ScannedEvent.@Nullable Span name, int from, int end) {
+        packer.layouts.note(kind, name, from, end);
+        return end;
     }
 
     /** From an attribute's key to its value. */
@@ -234,14 +301,19 @@ final class EventScanner extends ValueScanner {
             contentType = Text.of(type);
             keepsContentType = Declared.of(type).isKept();
         }
-        return keepsContentType ? keep(member, from, ATTRIBUTE_DEPTH, event.attributes) : end + 1;
+        return keepsContentType ? keepInterpreted(member, from) : end + 1;
+    }
+
+    private int keepInterpreted(int member, int from) {
+        packer.layouts.endLearning();
+        return keep(member, from, ATTRIBUTE_DEPTH, event.attributes);
     }
 
     private int otherData(int member, int from) {
         if (!DataParser.startsNumber(json[from])) {
             return nullEnd(from);
         }
-        int end = keep(member, from, ATTRIBUTE_DEPTH, event.attributes);
+        int end = keepInterpreted(member, from);
         event.amount.set(from, end);
         return end;
     }
@@ -289,7 +361,7 @@ final class EventScanner extends ValueScanner {
             if (field.role == Field.Role.AMOUNT) {
                 amount = field;
                 amountFrom = valueFrom;
-                at = skipSpace(amount(valueFrom));
+                at = skipSpace(noted(Layouts.AMOUNT, null, valueFrom, amount(valueFrom)));
             } else {
                 at = skipSpace(rest.pack(field, valueFrom));
             }

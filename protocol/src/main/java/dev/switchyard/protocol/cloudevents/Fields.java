@@ -55,6 +55,6 @@ final class Fields {
     }
 
     private static int hash(Field parent, byte[] json, int from, int length) {
-        return (int) ((ValueScanner.hashOf(json, from, length) + parent.number) * ValueScanner.ODD >>> 48);
+        return (int) (((ValueScanner.hashOf(json, from, length) + parent.number) * ValueScanner.ODD) >>> 48);
     }
 }

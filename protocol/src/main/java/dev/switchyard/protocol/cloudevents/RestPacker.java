@@ -30,6 +30,7 @@ public final class RestPacker extends ValueScanner {
     private static final int BEGINS_REST = CLOSES_ONE * CLOSES_ONE;
 
     final PieceTable pieces;
+    final Layouts layouts = new Layouts();
     private final Fields fields = new Fields();
     final Field data = fields.add(fields.root, Bytes.utf8("\"data\""));
     private int leads;
@@ -149,16 +150,25 @@ public final class RestPacker extends ValueScanner {
     private boolean write(Field field, int from, int length) {
         ValuePacker values = field.valuesAfter(nextLead);
         values = values != null ? values : newPacker(field);
-        if (values == null || length > PackedRest.MAX_VALUE_BYTES - SPARE_BYTES) {
+        if (values == null) {
+            return false;
+        }
+        nextLead = 0;
+        layouts.notePacked(values, field.depth, from, from + length);
+        return write(values, json, from, length);
+    }
+
+    /** Appends a valid JSON value. The packer must be that of its lead. */
+    boolean write(ValuePacker values, byte[] text, int from, int length) {
+        if (length > PackedRest.MAX_VALUE_BYTES - SPARE_BYTES) {
             return false;
         }
         if (out.length - size < length + SPARE_BYTES) {
             out = Arrays.copyOf(out, 2 * size + length + SPARE_BYTES);
         }
-        int end = values.write(json, from, length, out, size);
+        int end = values.write(text, from, length, out, size);
         size = Math.max(size, end);
         textBytes += values.leadBytes + length;
-        nextLead = 0;
         return end != ValuePacker.NO_PIECE;
     }
 

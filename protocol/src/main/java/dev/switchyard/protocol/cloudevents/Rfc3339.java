@@ -1,5 +1,6 @@
 package dev.switchyard.protocol.cloudevents;
 
+import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Words;
 import java.time.DateTimeException;
@@ -16,6 +17,15 @@ public final class Rfc3339 {
     private static final int CLOCK_START = "2027-01-04T".length();
     private static final int CLOCK_END = CLOCK_START + Long.BYTES;
     private static final long ZERO_CLOCK = Words.at(Text.of("00:00:00").array, 0);
+    private static final int USUAL_BYTES = MINUTES_END + Long.BYTES;
+    private static final long ZERO_SECONDS = Words.at(Text.of(":00.000Z").array, 0);
+
+    /** For each byte of those, 127 less the most that it may differ by. A leap second is not usual. */
+    private static final long SECONDS_ROOM = 0x7F7676767F767A7FL;
+
+    /** No minute before this is clamped in part. */
+    private static final long FAR_NANOS = Long.MAX_VALUE / 2;
+
     private static final int[] NANOS_BY_DIGITS = {0, 100_000_000, 10_000_000, 1_000_000, 100_000, 10_000, 1000, 100, 10
     };
 
@@ -24,6 +34,13 @@ public final class Rfc3339 {
 
     private long dayTail;
     private long dayS = Long.MIN_VALUE;
+
+    /** Likewise of the last minute in the usual form. */
+    private long minuteHead;
+
+    private long minuteTail;
+    private long minuteNanos;
+    private boolean hasMinute;
 
     private long lastS;
     private int lastNano;
@@ -37,7 +54,7 @@ public final class Rfc3339 {
 
     long nanos(Text text) {
         try {
-            return read(text.array, text.offset, text.end());
+            return readAny(text.array, text.offset, text.end());
         } catch (DateTimeException e) {
             throw new DateTimeException(text.quoted() + " " + e.getMessage(), e);
         }
@@ -49,6 +66,28 @@ public final class Rfc3339 {
     }
 
     long read(byte[] text, int from, int end) {
+        if (end - from == USUAL_BYTES) {
+            // The usual form, as in 2027-01-04T10:05:59.123Z, and mostly in the minute of the last.
+            long first = Decoder.fixedAt(text, from);
+            long second = Decoder.fixedAt(text, from + Long.BYTES);
+            long last = Decoder.fixedAt(text, from + MINUTES_END) ^ ZERO_SECONDS;
+            if (((last | (last + SECONDS_ROOM)) & Words.HIGH_BITS) == 0) {
+                long pairs = last * 10 + (last >>> Byte.SIZE);
+                long nanos = ((pairs >>> 8 & 0xFF) * 1000 + (pairs >>> 32 & 0xFF) * 10 + (last >>> 48)) * 1_000_000;
+                if (first != minuteHead || second != minuteTail || !hasMinute) {
+                    long whole = readAny(text, from, end);
+                    minuteHead = first;
+                    minuteTail = second;
+                    minuteNanos = whole - nanos;
+                    hasMinute = whole > 0 && whole < FAR_NANOS;
+                }
+                return minuteNanos + nanos;
+            }
+        }
+        return readAny(text, from, end);
+    }
+
+    private long readAny(byte[] text, int from, int end) {
         require(end - from >= MINUTES_END);
         long head = Words.at(text, from);
         long tail = Words.at(text, from + Long.BYTES) & Words.mask(3);

@@ -81,7 +81,7 @@ final class ValuePacker {
     }
 
     private int wordPiece(byte[] json, int from, int length) {
-        if (length > TextTable.MAX_TEXT_BYTES) {
+        if (length > TextTable.MAX_TEXT_BYTES || from + length < Long.BYTES) {
             return PieceTable.NONE;
         }
         int known = words.find(json, from, length);

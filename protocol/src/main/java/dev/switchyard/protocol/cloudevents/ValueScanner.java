@@ -5,6 +5,7 @@ import static dev.switchyard.protocol.Decoder.fixedAt;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Words;
+import java.util.Arrays;
 
 /**
  * Passes over JSON that is plainly valid, a word at a time. It gives up on anything else,
@@ -65,16 +66,14 @@ class ValueScanner {
         hasEscapedKey = false;
     }
 
-    /** Begins on a copy, if the array has no word before the text or no slack after it. Returns where the text then starts. */
+    /** Begins on a copy, if the array has no slack after the text. Returns where the text then starts. */
     final int beginWithSlack(byte[] array, int offset, int length) {
-        if (offset >= Long.BYTES && array.length - offset - length >= SLACK) {
+        if (array.length - offset - length >= SLACK) {
             begin(array, offset + length);
             return offset;
         }
-        byte[] copy = new byte[Long.BYTES + length + SLACK];
-        System.arraycopy(array, offset, copy, Long.BYTES, length);
-        begin(copy, Long.BYTES + length);
-        return Long.BYTES;
+        begin(Arrays.copyOfRange(array, offset, offset + length + SLACK), length);
+        return 0;
     }
 
     /** So that a scanner that is kept does not keep a body. */

@@ -19,6 +19,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -105,6 +107,39 @@ class EventScannerTest {
     }
 
     @Test
+    void anEventInAKnownLayoutIsReadAsTheParserReadsItWhateverItsValues() {
+        Pattern values = Pattern.compile("(?<=\":)(\"[^\"\\\\]*+\"|[-.\\w]++)");
+        for (int round = 0; round < ROUNDS / 20; round++) {
+            odd = round % 2 == 0;
+            String known = event();
+            PieceTable table = new PieceTable(1);
+            scans(known.getBytes(UTF_8), known, table);
+            for (int changes = 0; changes < 30; changes++) {
+                String event = values.matcher(known)
+                        .replaceAll(
+                                found -> Matcher.quoteReplacement(random.nextInt(8) > 0 ? found.group() : anyValue()));
+                byte[] sent = changes % 3 == 0 ? damaged(event) : event.getBytes(UTF_8);
+                assertThat(scans(sent, known, table) || !scans(sent, known, null))
+                        .as(event)
+                        .isTrue();
+            }
+        }
+        assertThat(packed).isGreaterThan(ROUNDS / 4);
+    }
+
+    private String anyValue() {
+        return random.nextBoolean()
+                ? value(2)
+                : pick(List.of(AMOUNTS, TIMES, ODD_VALUES).get(random.nextInt(3)));
+    }
+
+    @Test
+    void aValueMayEndWithinTheFirstWordOfABody() {
+        assertThat(scans(("{\"\":\"\"," + HEAD.substring(1) + "{}}").getBytes(UTF_8), "", pieces))
+                .isTrue();
+    }
+
+    @Test
     void aClientMayNotSendAPackedRest() {
         Encoder run = new Encoder();
         CloudEvents.decodeJson(Bytes.utf8(HEAD + "{\"a\":1}}"), 1, run, pieces);
@@ -125,7 +160,7 @@ class EventScannerTest {
     private boolean takes(byte[] event, String model) {
         pieces = random.nextInt(100) == 0 ? new PieceTable(1) : pieces;
         boolean asText = scans(event, model, null);
-        assertThat(scans(event, model, pieces)).as(model).isEqualTo(asText);
+        assertThat(scans(event, model, pieces) || !asText).as(model).isTrue();
         return asText;
     }
 

@@ -418,7 +418,6 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
     @Override
     public void close() {
         loops.forEach(Loop::close);
-        helpers.close();
         readers.shutdownNow();
         background.shutdownNow();
         syncer.shutdownNow();

@@ -63,6 +63,4 @@ final class RunHelpers {
         }
         room.release();
     }
-
-    void close() {}
 }
