@@ -2,9 +2,9 @@
 """Runs benchmarks at the same time, and prints each one's cost, waits, pauses and CPU by thread.
 
 Usage: side-by-side.py 'COMMAND|BENCH OPTIONS|JVM OPTIONS' ...   such as './switchyard|--rate 1000|-Xmn64m'
-Threads are shown as ms of CPU a second / wake-ups a second, for all nodes together, in the last phase.
+Threads are shown as ms of CPU a second / wake-ups a second, for all nodes together, in the last 8 s.
 """
-import collections, glob, os, re, shutil, subprocess, sys, tempfile, time
+import collections, glob, os, re, shutil, subprocess, sys, tempfile, threading, time
 from concurrent.futures import ThreadPoolExecutor
 
 USUAL = {"--seconds": "10", "--windows": "10s", "--warm-up": "10s", "--ramp": "step"}
@@ -38,16 +38,22 @@ def run(numbered):
     bench = subprocess.Popen(command.split() + ["bench"] + options, env=dict(os.environ, SWITCHYARD_JAVA_OPTS=jvm),
                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
     lines, cpu, wakes, from_s, to_s = [], collections.Counter(), collections.Counter(), 0, 0
+    looks, ended = collections.deque(maxlen=5), threading.Event()
+
+    def look():
+        while not ended.wait(2):
+            looks.append((time.time(), threads(folder)))
+
+    threading.Thread(target=look, daemon=True).start()
     for line in bench.stdout:
         if re.match(r"young|one version|two versions|ack  |of it|Every", line):
             lines.append(" ".join(line.split()))
         if line.startswith("Measuring with one"):
             from_s = time.time()
-        if phase := re.match(r"Measuring with two versions, for (\d+)", line):
-            began_s, before = time.time(), threads(folder)
-            time.sleep(int(phase[1]) - 0.5)
-            to_s = time.time()
-            for task, (name, ns, runs) in threads(folder).items():
+        if line.startswith("Checking the last"):
+            ended.set()
+            (began_s, before), (to_s, after) = looks[0], looks[-1]
+            for task, (name, ns, runs) in after.items():
                 _, old_ns, old_runs = before.get(task, (name, 0, 0))
                 for key in (name, "all"):
                     cpu[key] += (ns - old_ns) / 1e6 / (to_s - began_s)

@@ -3,6 +3,7 @@ package dev.switchyard.transport;
 import io.netty.channel.Channel;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import java.nio.channels.SocketChannel;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 
@@ -23,17 +24,18 @@ public final class ConnectionLimit {
         return new NioServerSocketChannel() {
             @Override
             protected int doReadMessages(List<Object> accepted) throws Exception {
-                if (super.doReadMessages(accepted) == 0) {
+                SocketChannel socket = javaChannel().accept();
+                if (socket == null) {
                     return 0;
                 }
-                Channel connection = (Channel) accepted.get(accepted.size() - 1);
-                if (room.tryAcquire()) {
-                    connection.closeFuture().addListener(closed -> room.release());
-                    return 1;
+                Channel connection = new SharedSocket(this, socket);
+                if (!room.tryAcquire()) {
+                    connection.unsafe().closeForcibly();
+                    return 0;
                 }
-                accepted.remove(connection);
-                connection.unsafe().closeForcibly();
-                return 0;
+                connection.closeFuture().addListener(closed -> room.release());
+                accepted.add(connection);
+                return 1;
             }
         };
     }

@@ -5,6 +5,7 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,15 @@ record Frame(int tag, int id, @Nullable Bytes body) {
             buffer.writeBytes(part.array(), part.offset(), part.length());
         }
         return buffer;
+    }
+
+    /** Returns the buffer, ready to be read. */
+    static ByteBuffer encode(ByteBuffer empty, int tag, int id, Bytes... parts) {
+        empty.putInt(Math.toIntExact(lengthOf(parts))).put((byte) tag).putInt(id);
+        for (Bytes part : parts) {
+            empty.put(part.array(), part.offset(), part.length());
+        }
+        return empty.flip();
     }
 
     static Bytes encodeFailure(RpcException failure) {

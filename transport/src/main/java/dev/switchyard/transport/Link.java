@@ -7,30 +7,34 @@ import dev.switchyard.transport.RpcException.Kind;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.SocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import java.net.InetAddress;
 import java.time.Duration;
-import java.util.LinkedHashMap;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The calls to one address, and the connection that carries them. All state belongs to one network thread. */
+/**
+ * The calls to one address, and the connection that carries them. One network thread connects, and reads the replies. A caller
+ * sends its own call if it can.
+ */
 final class Link {
     private static final int CONNECT_TIMEOUT_MS = 2_000;
     /** A server speaks every second. Starting afresh beats waiting out TCP's backoff once a cut heals. */
@@ -55,22 +59,29 @@ final class Link {
     private final Supplier<OptionalInt> activeVersion;
     private final @Nullable SslContext tls;
     private final AtomicLong unsentBytes = new AtomicLong();
-    private final Map<Integer, Call> calls = new LinkedHashMap<>();
+    private final Map<Integer, Call> calls = new ConcurrentHashMap<>();
+    private final AtomicInteger nextId = new AtomicInteger();
+    private final Alarm alarm;
     private @Nullable Connection connection;
-    private int nextId;
+
+    /** That of the connection, from its greeting to its end. */
+    private volatile @Nullable FrameWriter writer;
+
     private volatile boolean closed;
 
     private static final class Call {
         final CompletableFuture<Bytes> reply = new CompletableFuture<>();
         final int method;
+        final Duration timeout;
         final long cost;
+        final long deadlineMs;
+        int id;
         /** Null once it has been handed to the connection. */
         Bytes @Nullable [] body;
 
-        @Nullable
-        Future<?> timer;
-
-        Call(int method, Bytes[] body) {
+        Call(int method, Duration timeout, Bytes[] body) {
+            deadlineMs = Loops.nowMs() + timeout.toMillis() + 1;
+            this.timeout = timeout;
             this.method = method;
             this.body = body;
             cost = Frame.lengthOf(body) + CALL_OVERHEAD_BYTES;
@@ -93,6 +104,7 @@ final class Link {
         this.hello = hello;
         this.activeVersion = activeVersion;
         this.tls = tls;
+        alarm = new Alarm(loop, this::abandonOverdue);
         host = address.substring(0, colon).replace("[", "").replace("]", "");
         // For fault tests, which put a proxy for each pair of nodes on a loopback address of its own.
         lookup = new HostLookup(System.getProperty("switchyard.dialHost", host), resolver);
@@ -103,32 +115,72 @@ final class Link {
     }
 
     CompletableFuture<Bytes> call(int method, Duration timeout, Bytes[] body) {
-        Call call = new Call(method, body);
+        Call call = new Call(method, timeout, body);
         if (call.cost - CALL_OVERHEAD_BYTES > Frame.MAX_BODY_BYTES) {
             throw new IllegalArgumentException("a request may have at most " + Frame.MAX_BODY_BYTES + " bytes");
+        }
+        // It must not overtake one that waits for the loop.
+        if (unsentBytes.get() == 0 && !closed && trySendHere(call, body)) {
+            return call.reply;
         }
         if (unsentBytes.getAndAdd(call.cost) > MAX_UNSENT_BYTES) {
             unsentBytes.addAndGet(-call.cost);
             return CompletableFuture.failedFuture(failure(Kind.UNREACHABLE, "too much is waiting to be sent"));
         }
-        loop.execute(() -> start(call, timeout));
+        loop.execute(() -> start(call));
         return call.reply;
     }
 
-    private void start(Call call, Duration timeout) {
-        int id = nextId++;
-        calls.put(id, call);
-        call.timer = loop.schedule(
-                () -> abandon(id, "no reply in " + timeout.toMillis() + " ms"),
-                timeout.toNanos(),
-                TimeUnit.NANOSECONDS);
+    private boolean trySendHere(Call call, Bytes[] body) {
+        FrameWriter used = writer;
+        IntSupplier leaving = () -> {
+            call.body = null;
+            return register(call);
+        };
+        if (used == null || !used.tryWriteHere(call.method, leaving, body)) {
+            return false;
+        }
+        if (!used.equals(writer)) {
+            abandon(call.id, "the connection closed"); // Its end may not have seen this call.
+        }
+        return true;
+    }
+
+    private int register(Call call) {
+        call.id = nextId.getAndIncrement();
+        calls.put(call.id, call);
+        alarm.ringBy(call.deadlineMs);
+        return call.id;
+    }
+
+    private long abandonOverdue(long nowMs) {
+        long nextMs = Alarm.NEVER;
+        for (Call call : oldestFirst()) {
+            if (call.deadlineMs <= nowMs) {
+                abandon(call.id, "no reply in " + call.timeout.toMillis() + " ms");
+            } else {
+                nextMs = Math.min(nextMs, call.deadlineMs);
+            }
+        }
+        return nextMs;
+    }
+
+    private List<Call> oldestFirst() {
+        int newest = nextId.get(); // Ids wrap around.
+        return calls.values().stream()
+                .sorted(Comparator.comparingInt(call -> call.id - newest))
+                .toList();
+    }
+
+    private void start(Call call) {
+        int id = register(call);
         if (closed) {
             abandon(id, "the client is closed");
         } else if (connection == null) {
             connection = new Connection();
             connection.open();
         } else {
-            connection.send(id, call);
+            connection.send(call);
         }
     }
 
@@ -141,9 +193,6 @@ final class Link {
 
     private @Nullable Call take(int id) {
         Call call = calls.remove(id);
-        if (call != null && call.timer != null) {
-            call.timer.cancel(false);
-        }
         if (call != null && call.body != null) {
             unsentBytes.addAndGet(-call.cost);
         }
@@ -184,7 +233,7 @@ final class Link {
         private void connect(InetAddress found) {
             var connecting = new Bootstrap()
                     .group(loop)
-                    .channel(NioSocketChannel.class)
+                    .channelFactory((ChannelFactory<Channel>) SharedSocket::new)
                     .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                     .option(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(512, 2048, 1 << 20))
                     .handler(new ChannelInitializer<SocketChannel>() {
@@ -213,12 +262,12 @@ final class Link {
             context.writeAndFlush(Frame.encode(context.alloc(), Frame.HELLO, Frame.WIRE_VERSION, hello.encode()));
         }
 
-        void send(int id, Call call) {
+        void send(Call call) {
             Bytes[] body = call.body;
-            if (greeted && channel != null && body != null && Link.this.connection == this) {
+            FrameWriter open = writer;
+            if (open != null && body != null && Link.this.connection == this) {
                 call.body = null;
-                channel.writeAndFlush(Frame.encode(channel.alloc(), call.method, id, body))
-                        .addListener(written -> unsentBytes.addAndGet(-call.cost));
+                open.write(call.method, call.id, body).addListener(written -> unsentBytes.addAndGet(-call.cost));
             }
         }
 
@@ -237,10 +286,10 @@ final class Link {
             if (body == null) {
                 abandon(frame.id(), "the reply is too large");
             } else if (frame.tag() == Frame.HELLO) {
-                greet(Json.decode(body, Release.class));
+                greet(context.channel(), Json.decode(body, Release.class));
             } else if (!greeted) {
                 RpcException refusal = nameReleases(Frame.decodeFailure(body));
-                List.copyOf(calls.keySet()).forEach(id -> finish(id, Frame.FAILURE, Frame.encodeFailure(refusal)));
+                oldestFirst().forEach(call -> finish(call.id, Frame.FAILURE, Frame.encodeFailure(refusal)));
                 drop(String.valueOf(refusal.getMessage()));
             } else if (frame.tag() != Frame.ALIVE) {
                 unusedS = 0;
@@ -251,14 +300,17 @@ final class Link {
         }
 
         /** A node that is too old cannot know it until it is told, and must not be sent what it cannot read. */
-        private void greet(Release server) {
+        private void greet(Channel greeting, Release server) {
             int active = activeVersion.get().orElse(0);
             if (server.newestVersion() < active) {
                 drop("it is of " + server + ", but the cluster is at version " + active + " and this is "
                         + hello.release());
             } else {
                 greeted = true;
-                new LinkedHashMap<>(calls).forEach(this::send);
+                if (Link.this.connection == this) {
+                    writer = new FrameWriter(greeting);
+                    oldestFirst().forEach(this::send);
+                }
             }
         }
 
@@ -298,7 +350,8 @@ final class Link {
         void drop(String why) {
             if (Link.this.connection == this) {
                 Link.this.connection = null;
-                List.copyOf(calls.keySet()).forEach(id -> abandon(id, why));
+                writer = null;
+                oldestFirst().forEach(call -> abandon(call.id, why));
             }
             if (channel != null) {
                 channel.close();

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Request and reply to other processes. Calls made by one thread to one address arrive in order, over one connection
- * that is opened on demand. Futures complete on a network thread, and fail with {@link RpcException}.
+ * that is opened on demand. Futures complete on a network thread or the caller's, and fail with {@link RpcException}.
  */
 public interface Rpc extends AutoCloseable {
     /**

@@ -115,7 +115,13 @@ public final class RpcServer implements RpcRegistry, AutoCloseable {
         channel.pipeline()
                 .addLast(new FlushConsolidationHandler(64, true))
                 .addLast(new IdleStateHandler(STALL_S, 1, 0))
-                .addLast(new ServerConnection(handlers, tokens, () -> activeVersion.get(), maxRequestBytes, arriving));
+                .addLast(new ServerConnection(
+                        handlers,
+                        tokens,
+                        () -> activeVersion.get(),
+                        maxRequestBytes,
+                        arriving,
+                        new FrameWriter(channel)));
     }
 
     @Override

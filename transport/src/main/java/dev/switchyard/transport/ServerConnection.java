@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Serves one client, on its channel's thread. */
+/** Serves one client, on its channel's thread. The thread that has an answer sends it, if it can. */
 final class ServerConnection extends FrameReader {
     private static final Logger LOG = LoggerFactory.getLogger(ServerConnection.class);
     private static final int HELLO_TIMEOUT_S = 10;
@@ -36,17 +37,20 @@ final class ServerConnection extends FrameReader {
     private final Supplier<OptionalInt> activeVersion;
     private final int maxRequestBytes;
     private final ByteBudget arriving;
+    private final FrameWriter writer;
+    private final AtomicInteger openCalls = new AtomicInteger();
     private int heldBytes;
     private boolean crowdedOut;
     private @Nullable Hello caller;
-    private int openCalls;
 
     ServerConnection(
             Map<Integer, RpcHandler> handlers,
             Predicate<String> tokens,
             Supplier<OptionalInt> activeVersion,
             int maxRequestBytes,
-            ByteBudget arriving) {
+            ByteBudget arriving,
+            FrameWriter writer) {
+        this.writer = writer;
         this.arriving = arriving;
         this.handlers = handlers;
         this.tokens = tokens;
@@ -112,15 +116,15 @@ final class ServerConnection extends FrameReader {
             greet(context, frame.id(), body == null ? Bytes.EMPTY : body);
         } else if (crowdedOut) {
             crowdedOut = false;
-            fail(context, frame.id(), Kind.UNREACHABLE, "too many large requests are arriving at this node");
+            fail(frame.id(), Kind.UNREACHABLE, "too many large requests are arriving at this node");
         } else if (objection != null) {
-            fail(context, frame.id(), objection.kind(), String.valueOf(objection.getMessage()));
+            fail(frame.id(), objection.kind(), String.valueOf(objection.getMessage()));
         } else if (body == null) {
-            fail(context, frame.id(), Kind.FAILED, "a request may have at most " + maxRequestBytes + " bytes");
+            fail(frame.id(), Kind.FAILED, "a request may have at most " + maxRequestBytes + " bytes");
         } else if (handler == null) {
-            fail(context, frame.id(), Kind.UNREACHABLE, "method " + frame.tag() + " is not served here");
-        } else if (openCalls >= MAX_OPEN_CALLS) {
-            fail(context, frame.id(), Kind.UNREACHABLE, "too many calls are open on this connection");
+            fail(frame.id(), Kind.UNREACHABLE, "method " + frame.tag() + " is not served here");
+        } else if (openCalls.get() >= MAX_OPEN_CALLS) {
+            fail(frame.id(), Kind.UNREACHABLE, "too many calls are open on this connection");
         } else {
             serve(context, frame.id(), handler, body);
         }
@@ -131,14 +135,13 @@ final class ServerConnection extends FrameReader {
         RpcException objection = hello == null ? refuseOldRelease() : objection(hello);
         if (objection == null) {
             caller = hello;
-            context.writeAndFlush(
-                    Frame.encode(context.alloc(), Frame.HELLO, Frame.WIRE_VERSION, Json.encode(Release.THIS)));
+            writer.write(Frame.HELLO, Frame.WIRE_VERSION, Json.encode(Release.THIS));
             return;
         }
         if ((hello == null || mismatch(hello) != null) && isFirstThisMinute()) {
             LOG.warn("Refused {}: {}", context.channel().remoteAddress(), objection.getMessage());
         }
-        fail(context, wireVersion, objection.kind(), String.valueOf(objection.getMessage()))
+        fail(wireVersion, objection.kind(), String.valueOf(objection.getMessage()))
                 .addListener(ChannelFutureListener.CLOSE);
     }
 
@@ -172,7 +175,7 @@ final class ServerConnection extends FrameReader {
     }
 
     private void serve(ChannelHandlerContext context, int id, RpcHandler handler, Bytes body) {
-        openCalls++;
+        openCalls.incrementAndGet();
         CompletableFuture<Bytes> reply;
         try {
             reply = handler.handle(body);
@@ -180,33 +183,35 @@ final class ServerConnection extends FrameReader {
             reply = CompletableFuture.failedFuture(e);
         }
         reply.whenComplete((bytes, failure) -> {
-            if (context.executor().inEventLoop()) {
-                answer(context, id, bytes, failure);
+            if (bytes != null && writer.tryWriteHere(Frame.REPLY, () -> id, bytes)) {
+                openCalls.decrementAndGet();
+            } else if (context.executor().inEventLoop()) {
+                answer(id, bytes, failure);
             } else {
-                context.executor().execute(() -> answer(context, id, bytes, failure));
+                context.executor().execute(() -> answer(id, bytes, failure));
             }
         });
     }
 
-    private void answer(ChannelHandlerContext context, int id, @Nullable Bytes reply, @Nullable Throwable failure) {
-        openCalls--;
+    private void answer(int id, @Nullable Bytes reply, @Nullable Throwable failure) {
+        openCalls.decrementAndGet();
         if (failure == null) {
             Bytes body = reply == null ? Bytes.EMPTY : reply;
-            context.writeAndFlush(Frame.encode(context.alloc(), Frame.REPLY, id, body), context.voidPromise());
+            writer.write(Frame.REPLY, id, body);
             return;
         }
         Throwable cause = Futures.cause(failure);
         if (cause instanceof RpcException known) {
-            fail(context, id, known.kind(), String.valueOf(known.getMessage()));
+            fail(id, known.kind(), String.valueOf(known.getMessage()));
         } else {
             LOG.debug("A handler failed", cause);
-            fail(context, id, Kind.FAILED, cause.toString());
+            fail(id, Kind.FAILED, cause.toString());
         }
     }
 
-    private static ChannelFuture fail(ChannelHandlerContext context, int id, Kind kind, String message) {
+    private ChannelFuture fail(int id, Kind kind, String message) {
         Bytes body = Frame.encodeFailure(new RpcException(kind, message));
-        return context.writeAndFlush(Frame.encode(context.alloc(), Frame.FAILURE, id, body));
+        return writer.write(Frame.FAILURE, id, body);
     }
 
     @Override
@@ -222,7 +227,7 @@ final class ServerConnection extends FrameReader {
         } else if (idle == IdleState.WRITER_IDLE
                 && caller != null
                 && context.channel().isWritable()) {
-            context.writeAndFlush(Frame.encode(context.alloc(), Frame.ALIVE, 0), context.voidPromise());
+            writer.write(Frame.ALIVE, 0);
         }
     }
 

@@ -209,6 +209,20 @@ class RpcTest {
     }
 
     @Test
+    void eachUnansweredCallEndsAtItsOwnDeadline() {
+        server.register(2, body -> new CompletableFuture<>());
+        CompletableFuture<Bytes> patient = client.call("127.0.0.1:" + port, 2, Duration.ofDays(1));
+        for (int round = 0; round < 3; round++) {
+            call(ECHO).join();
+            List<CompletableFuture<Bytes>> hasty = IntStream.of(60, 20, 40)
+                    .mapToObj(ms -> client.call("127.0.0.1:" + port, 2, Duration.ofMillis(ms)))
+                    .toList();
+            assertThat(hasty).map(RpcTest::failureOf).containsOnly(Kind.NO_REPLY);
+        }
+        assertThat(patient).isNotDone();
+    }
+
+    @Test
     void frozenPeerHoldsOnlyABoundedBacklog() throws IOException {
         try (var frozen = new java.net.ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
             Bytes mebibyte = Bytes.of(new byte[1 << 20]);
