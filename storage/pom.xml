@@ -7,10 +7,11 @@
     <version>0.5.0</version>
   </parent>
   <artifactId>switchyard-storage</artifactId>
-  <description>Remembered identities and sealed history on disk.</description>
+  <description>Remembered identities and sealed history on disk, and the stores that hold an archive.</description>
   <properties>
     <!-- Without a classifier, the jar holds 15 platforms' libraries: 90 MB instead of 7. -->
     <rocksdb.classifier/>
+    <aws.version>2.61.10</aws.version>
   </properties>
   <dependencies>
     <dependency>
@@ -29,6 +30,27 @@
       <artifactId>agrona</artifactId>
       <!-- Version 2 needs an add-opens flag in every JVM that loads it. -->
       <version>1.23.1</version>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>s3</artifactId>
+      <version>${aws.version}</version>
+      <!-- It calls through the JDK, so it needs neither Apache's client nor a Netty of its own. -->
+      <exclusions>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>apache5-client</artifactId>
+        </exclusion>
+        <exclusion>
+          <groupId>software.amazon.awssdk</groupId>
+          <artifactId>netty-nio-client</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>url-connection-client</artifactId>
+      <version>${aws.version}</version>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -15,6 +15,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.switchyard</groupId>
+      <artifactId>switchyard-test-support</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.switchyard</groupId>
       <artifactId>switchyard-cli</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -140,6 +140,13 @@ groups:
         annotations:
           summary: "The certificate of {{ $labels.instance }} ends in less than three weeks. Then no peer or client trusts it."
           action: "Renew it as docs/security.md describes. The node needs no restart."
+      - alert: SwitchyardArchiveBehind
+        expr: max by (job) (switchyard_archive_lag_seconds) > 60
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The archive is behind. The log is not trimmed meanwhile, and a restore would lack the newest events."
+          action: "Mend the cause that switchyard status names."
       - alert: SwitchyardLogHeldByVersion
         expr: max by (job) (switchyard_log_held_seconds) > 1800
         labels: {severity: warning}

@@ -22,7 +22,6 @@ class LayersTest {
             "adjustment",
             "refusal",
             "partition",
-            "listing",
             "worker",
             "revision",
             "ledger.reply",
@@ -31,6 +30,8 @@ class LayersTest {
             "backup",
             "ledger",
             "feed",
+            "archive",
+            "listing",
             "restate");
 
     @Test

@@ -13,6 +13,9 @@ import dev.switchyard.server.api.HttpApi;
 import dev.switchyard.server.api.reads.AdjustedRowsRoute;
 import dev.switchyard.server.api.reads.AdjustmentsRoute;
 import dev.switchyard.server.api.reads.RowReads;
+import dev.switchyard.server.archive.ArchiveReplays;
+import dev.switchyard.server.archive.Archivers;
+import dev.switchyard.server.archive.NodeArchive;
 import dev.switchyard.server.audit.Audits;
 import dev.switchyard.server.audit.BackfillMender;
 import dev.switchyard.server.audit.BacklogRoute;
@@ -32,6 +35,7 @@ import dev.switchyard.server.ledger.CommitSender;
 import dev.switchyard.server.ledger.LedgerMemory;
 import dev.switchyard.server.ledger.LedgerService;
 import dev.switchyard.server.ledger.RemoteLedger;
+import dev.switchyard.server.listing.ArchiveSearch;
 import dev.switchyard.server.listing.LogSearch;
 import dev.switchyard.server.listing.TenantEventsRoute;
 import dev.switchyard.server.metrics.FinalityProbe;
@@ -132,6 +136,7 @@ public final class Node implements AutoCloseable {
         watcher.every(1000, gauge::look);
         WarmUp warmUp = new WarmUp();
         LastingFailures failures = new LastingFailures(Loop::nowMs);
+
         Supplier<Vitals> vitals = () -> new Vitals(
                 disk.report(),
                 memory.state(),
@@ -165,7 +170,11 @@ public final class Node implements AutoCloseable {
         LedgerService ledgerService = new LedgerService(
                 config.data(), config.charter(), readers, ledger, keep(new LedgerMemory(budget)), peerPort);
         Audits audits = new Audits(settings, control, ledger, caller, readers.prompt());
-        audits.serve(peerPort, partitions);
+        NodeArchive archive = keep(new NodeArchive(config.charter(), control));
+        audits.serve(
+                peerPort,
+                partitions,
+                keep(new ArchiveReplays(settings, control, archive, workers.side(control, readers.prompt()))));
         keep(new BackfillMender(
                 settings, control, ledger, caller, readers.bulk(), failures, () -> partitions.leads(0)));
         control.onChange(ledgerService::timelineChanged);
@@ -188,7 +197,10 @@ public final class Node implements AutoCloseable {
                                 ? control.machine(replica)
                                 : ledgerService.machine(group, replica, control)));
 
-        keep(new LogSearch(settings, new StoredLogs(partitions, host::replicas), peerPort));
+        StoredLogs storedLogs = new StoredLogs(partitions, host::replicas);
+        keep(new LogSearch(settings, storedLogs, keep(new ArchiveSearch(settings, archive)), peerPort));
+        control.onChange(
+                keep(new Archivers(config.charter(), control, archive, storedLogs, control.archiveProgress()))::look);
         NodeMetrics metrics = new NodeMetrics();
         metrics.watch(budget);
         metrics.gauge(

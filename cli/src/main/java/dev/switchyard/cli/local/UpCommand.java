@@ -1,5 +1,6 @@
 package dev.switchyard.cli.local;
 
+import dev.switchyard.cli.ArchiveOption;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
@@ -83,6 +84,7 @@ public final class UpCommand implements Subcommand {
             int first = Objects.requireNonNullElse(port, Members.DEFAULT_PORT);
             ClusterSpec.checkNodes(nodes, first);
             Settings settings = options.settings(nodes);
+            ArchiveOption.requireUnused(options.retention(settings).archive());
             cluster.found(
                     new ClusterSpec(
                             nodes,
@@ -124,7 +126,7 @@ public final class UpCommand implements Subcommand {
         if (options.contradict(charter.retention())) {
             throw Failure.refused(
                     dir
-                            + " already holds a cluster. Start it without --retain-log and --remember, and change those with `switchyard retention`");
+                            + " already holds a cluster. Start it without --retain-log, --remember and --archive, and change those with `switchyard retention`");
         }
         for (String name : clockOffsets.keySet()) {
             if (cluster.pid(name).isPresent()) {

@@ -23,7 +23,7 @@ final class StatusText {
         Settings settings = status.settings();
         Status.Ramp ramp = status.ramp();
         return headline(status.logTime().toString(), status.epoch(), status.caughtUp())
-                + (status.epoch() == 0 ? "" : identities(status))
+                + (status.epoch() == 0 ? "" : identities(status) + archive(status))
                 + "Release %s, cluster version %d. Windows %s, lateness %s, grace %s, %s.\n\n"
                         .formatted(
                                 status.release(),
@@ -55,6 +55,19 @@ final class StatusText {
                 Math.max(status.retention().rememberS(), status.settings().latenessS());
         return "Identities are remembered for " + Durations.format(rememberS) + ", and since "
                 + status.rememberedSince() + ".\n";
+    }
+
+    private static String archive(Status status) {
+        String url = status.retention().archive();
+        if (url == null) {
+            return "";
+        }
+        return "The archive in " + Text.line(url)
+                + (status.archivedThrough() == null
+                        ? " has yet to be reached by every log"
+                        : " is whole" + (status.archivedSince() == null ? "" : " from " + status.archivedSince())
+                                + " up to " + status.archivedThrough())
+                + ".\n";
     }
 
     private static String guards(Status status) {

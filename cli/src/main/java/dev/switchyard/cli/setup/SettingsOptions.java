@@ -1,7 +1,9 @@
 package dev.switchyard.cli.setup;
 
+import dev.switchyard.cli.ArchiveOption;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Lifespan;
+import dev.switchyard.core.control.cluster.ArchiveUrl;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.protocol.Settings;
 import java.time.Duration;
@@ -73,6 +75,12 @@ public final class SettingsOptions {
             description = "For how long a resend is a duplicate, whatever its time. Default: 24h.")
     private @Nullable Duration remember;
 
+    @Option(
+            names = "--archive",
+            paramLabel = "URL",
+            description = "Keep every event in s3://bucket/prefix, or in a folder that all nodes share.")
+    private @Nullable String archive;
+
     @Option(names = "--await-restore", description = "Keep past windows pending until `restore` has loaded a backup.")
     private boolean awaitsRestore;
 
@@ -101,9 +109,10 @@ public final class SettingsOptions {
     public Retention retention(Settings settings) {
         Retention defaults = Retention.defaults(settings);
         return new Retention(
-                seconds("--retain-log", retainLog, defaults.logS()),
-                defaults.windowsS(),
-                seconds("--remember", remember, defaults.rememberS()));
+                        seconds("--retain-log", retainLog, defaults.logS()),
+                        defaults.windowsS(),
+                        seconds("--remember", remember, defaults.rememberS()))
+                .withArchive(archiveUrl(), null);
     }
 
     /** Whether an option was given that differs from a cluster's stored settings. */
@@ -123,7 +132,12 @@ public final class SettingsOptions {
     /** Whether an option was given that differs from what a cluster was founded with. */
     public boolean contradict(Retention kept) {
         return seconds("--retain-log", retainLog, kept.logS()) != kept.logS()
-                || seconds("--remember", remember, kept.rememberS()) != kept.rememberS();
+                || seconds("--remember", remember, kept.rememberS()) != kept.rememberS()
+                || (archive != null && !Objects.equals(archiveUrl(), kept.archive()));
+    }
+
+    private @Nullable String archiveUrl() {
+        return archive == null || archive.equals(ArchiveUrl.OFF) ? null : ArchiveOption.url(archive);
     }
 
     private Settings over(Settings base, int logCount, int usualPartitions) {

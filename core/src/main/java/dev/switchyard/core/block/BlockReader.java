@@ -8,6 +8,7 @@ import dev.switchyard.protocol.EventFormat;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -238,9 +239,31 @@ public final class BlockReader {
     }
 
     public String id() {
+        return EventFormat.idText(ids().array(), idOffset(), idLength(at), hasPackedId(at));
+    }
+
+    private int idOffset() {
         int[] starts = idStarts == null ? findIdStarts() : idStarts;
         idStarts = starts;
-        return EventFormat.idText(ids().array(), ids().offset() + starts[at], idLength(at), hasPackedId(at));
+        return ids().offset() + starts[at];
+    }
+
+    /** With the pieces of this block's rests, which a block of an old format defines only once they are read. */
+    Dictionary names() {
+        rests();
+        return names;
+    }
+
+    int sourceNumber() {
+        return sources.getInt(at);
+    }
+
+    /** @param pieces from the place of a piece among this dictionary's definitions to its place among the writer's */
+    void copyAllButNames(ColumnWriter into, IntUnaryOperator pieces) {
+        into.addTime(timeNanos());
+        into.addAmount(value());
+        into.ids.add(ids().array(), idOffset(), idLengths.getInt(at));
+        into.rests.addCopy(rests(), at, pieces);
     }
 
     private Bytes ids() {

@@ -8,7 +8,9 @@ import org.jspecify.annotations.Nullable;
 /** A {@link Piece} as a job reads it: with its keys as strings, and its values as objects. */
 final class ParsedPiece extends Piece {
     /** For a rest that is kept as text. It has the number 0, and no block defines it. */
-    static final ParsedPiece WHOLE = new ParsedPiece(Bytes.of(new byte[] {JSON, 0}));
+    static final ParsedPiece WHOLE = new ParsedPiece(0, Bytes.of(new byte[] {JSON, 0}));
+
+    final int number;
 
     /** Each but the last opens an object. */
     final String[] keys;
@@ -16,8 +18,9 @@ final class ParsedPiece extends Piece {
     /** Of a word that a job cannot change, once it has been read. */
     private @Nullable Object constant;
 
-    ParsedPiece(Bytes definition) {
+    ParsedPiece(int number, Bytes definition) {
         super(definition);
+        this.number = number;
         // A job's keys are mostly literals, which then compare by identity.
         keys = spelledKeys.stream().map(key -> JsonValues.key(key).intern()).toArray(String[]::new);
     }

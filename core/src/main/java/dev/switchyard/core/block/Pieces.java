@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link ParsedPiece}s of a reader's {@link Dictionary}. Each is parsed when a job first needs it. */
 public final class Pieces {
-    private final Names definitions = new Names(1);
+    final Names definitions = new Names(1);
     private @Nullable ParsedPiece[] parsed = {ParsedPiece.WHOLE};
 
     Pieces() {}
@@ -22,7 +22,7 @@ public final class Pieces {
     ParsedPiece get(int number) {
         ParsedPiece piece = parsed[number];
         if (piece == null) {
-            piece = new ParsedPiece(definitions.decode(number - 1).getBytes());
+            piece = new ParsedPiece(number, definitions.decode(number - 1).getBytes());
             parsed[number] = piece;
         }
         return piece;

@@ -64,6 +64,12 @@ final class RestReader {
         return placePieces[place].value(array, placeStarts[place]);
     }
 
+    /** What follows the piece's number. */
+    Bytes storedAt(int place) {
+        int start = placeStarts[place];
+        return new Bytes(array, start, placePieces[place].end(array, start) - start);
+    }
+
     private void findPlaces(int event) {
         int place = 0;
         int at = starts[event];

@@ -11,6 +11,7 @@ import dev.switchyard.protocol.cloudevents.RestPacker;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,6 +109,31 @@ final class RestWriter {
         if (packed.isEmpty() || !addPacked(packed.array(), 0, packed.length(), OWN_NUMBERS)) {
             addWhole(json, from, length);
         }
+    }
+
+    /** Takes an event's pieces from another block. The caller defines them, and gives each definition's new place. */
+    void addCopy(RestReader from, int event, IntUnaryOperator definitions) {
+        int start = stored.size();
+        int usualBits = 0;
+        for (int place = 0, places = from.open(event); place < places; place++) {
+            int old = from.pieceAt(place).number;
+            int number = old == PieceTable.NONE ? Integer.MAX_VALUE : definitions.applyAsInt(old - 1) + 1;
+            if (number > PieceTable.MAX_PIECES) {
+                stored.truncate(start);
+                Bytes text = from.text(event);
+                addWhole(text.array(), text.offset(), text.length());
+                return;
+            }
+            Bytes value = from.storedAt(place);
+            if (!value.isEmpty() && isUsual(place, number)) {
+                usualBits |= 1 << place;
+            } else {
+                stored.putVarint(number);
+            }
+            stored.putWords(value.array(), value.offset(), value.length());
+        }
+        lengths.add((long) stored.size() - start);
+        leftOut.add(usualBits);
     }
 
     /** Keeps the text as it is, and so defines nothing. */

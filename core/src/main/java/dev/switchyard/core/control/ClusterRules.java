@@ -165,7 +165,9 @@ final class ClusterRules {
                 Objects.requireNonNullElse(change.rememberS(), before.rememberS()),
                 change.rememberS() != null && before.rememberSetBy() == Retention.SetBy.UPGRADE
                         ? Retention.SetBy.OPERATOR
-                        : before.rememberSetBy());
+                        : before.rememberSetBy(),
+                before.archive(),
+                before.archiveS());
         String detail = "the log is kept for " + Durations.format(retention.logS())
                 + state.settings.windowsS().stream()
                         .map(sizeS -> ", " + Durations.format(sizeS) + " windows for "
@@ -188,7 +190,8 @@ final class ClusterRules {
         }
         long rememberS = Math.min(before.rememberS(), Math.max(keepableS, state.settings.latenessS()));
         Retention.SetBy setBy = rememberS < before.rememberS() ? Retention.SetBy.UPGRADE : Retention.SetBy.OPERATOR;
-        state.config = state.config.withRetention(new Retention(before.logS(), before.windowsS(), rememberS, setBy));
+        state.config = state.config.withRetention(
+                new Retention(before.logS(), before.windowsS(), rememberS, setBy, before.archive(), before.archiveS()));
         if (setBy == Retention.SetBy.UPGRADE) {
             state.note(
                     actor,

@@ -285,7 +285,7 @@ public final class ControlState {
 
     /** Every partition still has its log after this time, and keeps it if the ledger asks before the next tick. */
     long logKeptAfterS() {
-        return Math.max(logTrimmedS, timeS() - config.retention().logS());
+        return Math.max(logTrimmedS, timeS() - config.retention().keptLogS(settings));
     }
 
     /** The answer to a recent request, or the failure of a recent build. */

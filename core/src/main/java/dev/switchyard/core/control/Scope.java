@@ -45,7 +45,7 @@ record Scope(
     /** Why a guard's repair might find no log to replay with its base's next build; null if it will. */
     static @Nullable String futureGap(ControlState state, GuardTerms terms, Map<String, Long> sealedS) {
         Recomputes known = new Recomputes(state.timeline, state.settings);
-        long logS = state.config.retention().logS();
+        long logS = state.config.retention().keptLogS(state.settings);
         OptionalLong firstS = known.firstUnsealedS(
                 terms.candidate(),
                 sealedS,

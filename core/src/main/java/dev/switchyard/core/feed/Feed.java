@@ -27,8 +27,25 @@ public final class Feed implements RunListener {
     private static final int BUSY_HANDOVERS_PER_TICK = 20;
 
     /** A replica of the log. */
-    public interface Source {
+    public interface Source extends Entries {
         PartitionState state();
+
+        @Override
+        default long lastIndex() {
+            return state().index();
+        }
+
+        @Override
+        default long timeS() {
+            return state().timeS();
+        }
+    }
+
+    /** A log that can be read. */
+    public interface Entries {
+        long lastIndex();
+
+        long timeS();
 
         /** Any thread may call it. Tasks run in their order. */
         void onLoop(Runnable task);
@@ -54,7 +71,7 @@ public final class Feed implements RunListener {
         void failed(WorkerReport.@Nullable Stuck stuck);
     }
 
-    private final Source source;
+    private final Entries source;
     private final Worker worker;
     private final Task task;
     private volatile Sink sink;
@@ -69,7 +86,7 @@ public final class Feed implements RunListener {
     private boolean marked;
     private boolean closed;
 
-    public Feed(Source source, Worker worker, Task task, Sink sink) {
+    public Feed(Entries source, Worker worker, Task task, Sink sink) {
         this.source = source;
         this.worker = worker;
         this.task = task;
@@ -96,7 +113,7 @@ public final class Feed implements RunListener {
             return;
         }
         gather(new LogEntry(index, entry));
-        long timeS = source.state().timeS();
+        long timeS = source.timeS();
         entriesOfTick++;
         if (timeS != fedS) {
             fedS = timeS;
@@ -110,7 +127,7 @@ public final class Feed implements RunListener {
     }
 
     void catchUp() {
-        if (fedIndex < source.state().index()) {
+        if (fedIndex < source.lastIndex()) {
             if (mayFeed()) {
                 reading = true;
                 source.read(fedIndex + 1, worker.maxUncreditedBytes() / PARTS, this::feedStored, () -> ended(null));

@@ -2,11 +2,8 @@ package dev.switchyard.core.listing;
 
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.partition.LoggedEvents;
-import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.Partitioner;
-import java.util.stream.IntStream;
 
 /** Gathers the events of one log that match a query and follow a cursor, until it is full. */
 public final class EventPage implements LoggedEvents {
@@ -28,7 +25,7 @@ public final class EventPage implements LoggedEvents {
         this.query = query;
         this.limit = limit;
         cursor = after;
-        bucket = BucketSet.of(IntStream.of(Partitioner.bucket(query.tenant()))).words();
+        bucket = query.bucket().words();
     }
 
     @Override

@@ -1,8 +1,12 @@
 package dev.switchyard.core.listing;
 
+import dev.switchyard.core.archive.WantedEvents;
 import dev.switchyard.core.block.BlockReader;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import java.time.Instant;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One tenant's events whose own times lie in {@code [from, to)}. A meter or an id narrows them. */
@@ -12,14 +16,13 @@ public record EventQuery(
         Instant to,
         @Nullable String meter,
         @Nullable String id) {
-    /** None of them was accepted before this log time. */
-    public long firstLoggedS(Settings settings) {
-        return Math.max(0, from.getEpochSecond() - settings.maxFutureS() - 1);
+    /** Those among which they are. */
+    public WantedEvents among(Settings settings) {
+        return WantedEvents.of(bucket(), from.getEpochSecond(), to.getEpochSecond(), settings);
     }
 
-    /** After this log time they could only be backfilled. */
-    public long lastInTimeS(Settings settings) {
-        return to.getEpochSecond() + settings.latenessS() + 1;
+    BucketSet bucket() {
+        return BucketSet.of(IntStream.of(Partitioner.bucket(tenant)));
     }
 
     boolean matches(BlockReader event) {

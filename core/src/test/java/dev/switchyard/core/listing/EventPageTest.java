@@ -90,7 +90,7 @@ class EventPageTest {
 
     private static List<JsonNode> list(WrittenLog log, EventQuery query, int limit) {
         List<JsonNode> listed = new ArrayList<>();
-        EventCursor cursor = EventCursor.at(0, query.firstLoggedS(WrittenLog.SETTINGS));
+        EventCursor cursor = EventCursor.at(0, query.among(WrittenLog.SETTINGS).firstLoggedS());
         while (cursor != null) {
             EventPage page = new EventPage(query, EventCursor.parse(cursor.toString()), limit);
             LogWalk walk = new LogWalk(WrittenLog.SETTINGS, log.state.checkpointOrStartFor(cursor.loggedS()));

@@ -89,6 +89,16 @@ public final class WrittenLog {
                         more);
     }
 
+    /** What a listing must give, sorted. */
+    public List<String> listing(String tenant, long fromS, long toS) {
+        return sent.stream()
+                .filter(each -> each.tenant.equals(tenant) && each.timeS >= fromS && each.timeS < toS)
+                .map(each -> "{\"event\":%s,\"logged_at\":\"%s\",\"status\":\"%s\"}"
+                        .formatted(json(each), Instant.ofEpochSecond(each.loggedS), each.status))
+                .sorted()
+                .toList();
+    }
+
     /** One batch, in which all must count. */
     public void send(List<String> events) {
         DecodedEvents decoded = CloudEvents.decodeLines(Bytes.utf8(String.join("\n", events)), events.size());

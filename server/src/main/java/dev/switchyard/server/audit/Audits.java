@@ -14,6 +14,7 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.server.archive.ArchiveReplays;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.http.Access;
 import dev.switchyard.server.http.Problem;
@@ -55,8 +56,8 @@ public final class Audits {
     }
 
     /** Lets other nodes' audits use the partitions that this node leads. */
-    public void serve(RpcRegistry peerPort, Partitions partitions) {
-        LogQuestions.serve(peerPort, new NodeLogs(partitions));
+    public void serve(RpcRegistry peerPort, Partitions partitions, ArchiveReplays archive) {
+        LogQuestions.serve(peerPort, new NodeLogs(partitions, archive));
     }
 
     public Route route() {

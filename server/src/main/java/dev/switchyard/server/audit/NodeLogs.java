@@ -3,6 +3,7 @@ package dev.switchyard.server.audit;
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.server.archive.ArchiveReplays;
 import dev.switchyard.server.partition.LeaderCheck;
 import dev.switchyard.server.partition.Partitions;
 import dev.switchyard.server.partition.Replay;
@@ -12,8 +13,8 @@ import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** The logs that this node leads. */
-record NodeLogs(Partitions partitions) implements LedLogs {
+/** The logs that this node leads, and the archive for what they no longer have. */
+record NodeLogs(Partitions partitions, ArchiveReplays archive) implements LedLogs {
     @Override
     public boolean leads(int log) {
         return partitions.leads(log);
@@ -21,7 +22,10 @@ record NodeLogs(Partitions partitions) implements LedLogs {
 
     @Override
     public CompletableFuture<Void> requireLogFrom(int log, long timeS) {
-        return partitions.requireLogFrom(log, timeS);
+        return partitions
+                .requireLogFrom(log, timeS)
+                .exceptionallyCompose(trimmed ->
+                        archive.exists() ? archive.requireFrom(log, timeS) : CompletableFuture.failedFuture(trimmed));
     }
 
     @Override
@@ -48,7 +52,14 @@ record NodeLogs(Partitions partitions) implements LedLogs {
         CompletableFuture<Bytes> rows =
                 new CompletableFuture<Bytes>().orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS);
         partitions.recompute(replay, rows);
-        return rows;
+        // The log may also be trimmed while it is read.
+        return !archive.exists()
+                ? rows
+                : rows.exceptionallyCompose(failure -> partitions
+                        .requireLogFrom(
+                                replay.partition(), replay.scope().window().startS())
+                        .handle((held, trimmed) -> trimmed == null ? rows : archive.recompute(replay, patience))
+                        .thenCompose(either -> either));
     }
 
     @Override

@@ -34,6 +34,11 @@ public interface ClusterLink {
 
     Retention retention();
 
+    /** The archive needs nothing of the log before this time. */
+    default long archivedThroughS(int log) {
+        return Long.MAX_VALUE;
+    }
+
     /** Why log time does not follow the wall clocks; null if it does, or if control has no leader. */
     @Nullable
     ClockTrouble clockTrouble();

@@ -238,6 +238,16 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     }
 
     @Override
+    public long archivedThroughS(int log) {
+        return steward.archived.neededAfterS(log, retention());
+    }
+
+    /** What this node's heartbeats say of the archive. */
+    public ArchiveProgress archiveProgress() {
+        return steward.archived;
+    }
+
+    @Override
     public List<Member> members() {
         return copy.get().roster().members();
     }
@@ -293,6 +303,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         if (command instanceof Command.DeclareCurrent declare) {
             return declareCurrent(declare, request);
         }
+
         boolean build = command instanceof Command.Deploy
                 || command instanceof Command.Patch
                 || (command instanceof Command.Rollback rollback && rollback.recompute());

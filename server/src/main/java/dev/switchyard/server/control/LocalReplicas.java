@@ -33,6 +33,8 @@ import org.slf4j.LoggerFactory;
 final class LocalReplicas {
     private static final Logger LOG = LoggerFactory.getLogger(LocalReplicas.class);
 
+    final ArchiveProgress archived = new ArchiveProgress();
+
     private final NodeConfig config;
     private final ViewCopy copy;
     private final NodeClock clock;
@@ -83,6 +85,7 @@ final class LocalReplicas {
                 now.limitsReached(),
                 now.failures(),
                 now.lateUses(),
+                archived.report(),
                 clock.witnessedMs(),
                 clock.isSynchronized(),
                 now.certificateExpires(),

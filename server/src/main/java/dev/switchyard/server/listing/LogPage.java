@@ -1,6 +1,7 @@
 package dev.switchyard.server.listing;
 
 import dev.switchyard.core.listing.EventCursor;
+import dev.switchyard.core.listing.EventPage;
 import dev.switchyard.core.listing.EventQuery;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -24,6 +25,10 @@ record LogPage(Outcome outcome, Bytes events) {
      * @param status of the HTTP reply; unless it is 200, {@code problem} says why
      */
     record Outcome(int count, @Nullable EventCursor next, int logs, int status, String problem) {}
+
+    static LogPage of(EventPage page, boolean ended, int logs) {
+        return new LogPage(new Outcome(page.count(), ended ? null : page.cursor(), logs, 200, ""), page.json());
+    }
 
     static LogPage refused(int status, String problem) {
         return new LogPage(new Outcome(0, null, 0, status, problem), Bytes.EMPTY);

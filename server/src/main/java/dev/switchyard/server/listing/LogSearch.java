@@ -12,7 +12,6 @@ import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.transport.RpcRegistry;
 import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
@@ -27,18 +26,20 @@ public final class LogSearch implements AutoCloseable {
     private static final int MAX_WAITING = 16;
     private static final int MAX_STOPS = 256;
     /** After this long a page is handed over as it is, so that searches take turns. */
-    private static final long TURN_MS = 1_000;
+    static final long TURN_MS = 1_000;
 
     private record Stop(int log, Checkpoint at) {}
 
     private final Settings settings;
     private final StoredLogs logs;
+    private final ArchiveSearch archive;
     private final ExecutorService thread = Pools.start("event-search", 1, Thread.MIN_PRIORITY);
     private final Semaphore places = new Semaphore(MAX_WAITING);
     /** Where recent pages ended. A log's own checkpoints can be minutes apart, which each page would read again. */
     private final Deque<Stop> stops = new ArrayDeque<>();
 
-    public LogSearch(Settings settings, StoredLogs logs, RpcRegistry peerPort) {
+    public LogSearch(Settings settings, StoredLogs logs, ArchiveSearch archive, RpcRegistry peerPort) {
+        this.archive = archive;
         this.settings = settings;
         this.logs = logs;
         peerPort.register(
@@ -52,30 +53,21 @@ public final class LogSearch implements AutoCloseable {
                     LogPage.refused(429, "too many searches for events are under way"));
         }
         return logs.confirmedExtent(order.after().log(), order.after().loggedS())
-                .thenApplyAsync(extent -> search(order, extent), thread)
+                .thenCompose(extent -> {
+                    Checkpoint from = extent.from();
+                    return from == null
+                            ? archive.answer(order, extent)
+                            : CompletableFuture.supplyAsync(() -> search(order, extent, from), thread);
+                })
                 .whenComplete((page, failure) -> places.release());
     }
 
-    private LogPage search(LogPage.Order order, StoredLogs.Extent extent) {
-        Checkpoint from = extent.from();
-        if (from == null) {
-            return LogPage.refused(
-                    410,
-                    "events are kept only from " + Instant.ofEpochSecond(extent.oldestS() + settings.maxFutureS() + 1)
-                            + " on");
-        }
+    private LogPage search(LogPage.Order order, StoredLogs.Extent extent, Checkpoint from) {
         EventPage page = new EventPage(order.query(), order.after(), order.limit());
-        long lastS = Math.max(order.query().lastInTimeS(settings), extent.lastBackfillS());
+        long lastS = Math.max(order.query().among(settings).lastInTimeS(), extent.lastBackfillS());
         try {
             boolean ended = order.limit() > 0 && walk(order.after().log(), from, extent.index(), lastS, page);
-            return new LogPage(
-                    new LogPage.Outcome(
-                            page.count(),
-                            ended ? null : page.cursor(),
-                            extent.routing().logs(settings),
-                            200,
-                            ""),
-                    page.json());
+            return LogPage.of(page, ended, extent.routing().logs(settings));
         } catch (IOException e) {
             return LogPage.refused(503, "log " + order.after().log() + " could not be read: " + e.getMessage());
         }

@@ -113,6 +113,7 @@ public final class TenantEventsRoute {
         private final EventQuery query;
         private final int limit;
         private final Encoder body = new Encoder().putUtf8("{\"events\":[");
+        private final long untilMs = caller.nowMs() + LogSearch.TURN_MS;
         private int count;
         private int logs = link.timeline().routing().logs(charter.settings());
 
@@ -138,7 +139,7 @@ public final class TenantEventsRoute {
                 EventCursor next = outcome.next() != null
                         ? outcome.next()
                         : startsAfter(after.log()).findFirst().orElse(null);
-                if (next != null && outcome.next() == null && count < limit && body.size() < ENOUGH_BYTES) {
+                if (next != null && count < limit && body.size() < ENOUGH_BYTES && caller.nowMs() < untilMs) {
                     return goOn(next);
                 }
                 body.putUtf8(next == null ? "]}" : "],\"next\":\"" + next + "\"}");
@@ -151,7 +152,8 @@ public final class TenantEventsRoute {
             return BackfillBacklog.logsOf(Partitioner.bucket(query.tenant()), settings.partitioner(), logs)
                     .filter(later -> later > log)
                     .sorted()
-                    .mapToObj(later -> EventCursor.at(later, query.firstLoggedS(settings)));
+                    .mapToObj(
+                            later -> EventCursor.at(later, query.among(settings).firstLoggedS()));
         }
 
         private CompletableFuture<LogPage> ask(EventCursor after, int most) {

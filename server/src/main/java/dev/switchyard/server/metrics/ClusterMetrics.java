@@ -9,6 +9,8 @@ import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -43,6 +45,16 @@ final class ClusterMetrics {
     private void addRamp(Status status) {
         gauge("log_time_seconds", "Log time, in Unix seconds.", (double)
                 status.logTime().getEpochSecond());
+        if (status.retention().archive() != null) {
+            Instant through = status.archivedThrough();
+            gauge(
+                    "archive_lag_seconds",
+                    "How far the archive is behind log time; infinite until that is known.",
+                    through == null
+                            ? Double.POSITIVE_INFINITY
+                            : (double)
+                                    Duration.between(through, status.logTime()).toSeconds());
+        }
         gauge("epoch", "The newest routing epoch.", (double) status.epoch());
         for (Status.Version version : status.versions()) {
             if (version.state() != Status.VersionState.RETIRED) {

@@ -154,9 +154,10 @@ final class Leadership implements CommitLine.Subscriber {
         // A node that has not heard of a recompute keeps what control took to be there when it accepted it.
         Timeline known = node.timeline().get();
         long expiredS = Math.min(cursors.timeS(), known.timeS())
-                - node.link().retention().logS();
+                - node.link().retention().keptLogS(node.settings());
+        long archivedS = node.link().archivedThroughS(partition);
         long neededS = Math.min(cursors.settledS(), node.sender().forMending().neededAfterS(known, node.settings()));
-        leader.allowTrimBefore(Math.min(neededS, expiredS));
+        leader.allowTrimBefore(Math.min(Math.min(neededS, archivedS), expiredS));
         ownersLagS = cursors.ownersS() == 0 ? 0 : cursors.timeS() - cursors.ownersS();
         heldS = cursors.settledS() == 0 ? 0 : cursors.timeS() - cursors.settledS();
     }

@@ -32,7 +32,7 @@ public final class Recomputation implements Feed.Sink {
     private final CompletableFuture<Bytes> result;
 
     private Recomputation(
-            Feed.Source source,
+            Feed.Entries source,
             Worker worker,
             Replay replay,
             long attempt,
@@ -70,10 +70,7 @@ public final class Recomputation implements Feed.Sink {
         try {
             Checkpoint from = checkpointBefore(
                     source.state(), replay.partition(), replay.scope().window().startS());
-            // The rows of a backfill come with the tick after it.
-            long asOfS = Math.max(
-                    replay.asOfS(),
-                    Backfill.timeOfSerialS(replay.scope().backfilled().newest()) + 1);
+            long asOfS = asOfS(replay);
             if (asOfS <= from.timeS()) { // The log split from another only after that.
                 result.complete(new WindowTables(replay.grainS()).encode());
                 return;
@@ -85,6 +82,26 @@ public final class Recomputation implements Feed.Sink {
         }
     }
 
+    /** From a log that reaches to {@link #asOfS}. */
+    public static void start(
+            Feed.Entries source, Checkpoint from, Worker worker, Replay replay, CompletableFuture<Bytes> result) {
+        long attempt = ThreadLocalRandom.current().nextLong();
+        source.onLoop(() ->
+                new Recomputation(source, worker, replay, attempt, from, asOfS(replay), result).feed(source, from));
+    }
+
+    /** The last tick that it needs. The rows of a backfill come with the tick after it. */
+    public static long asOfS(Replay replay) {
+        return Math.max(
+                replay.asOfS(),
+                Backfill.timeOfSerialS(replay.scope().backfilled().newest()) + 1);
+    }
+
+    private void feed(Feed.Entries source, Checkpoint from) {
+        result.whenCompleteAsync((block, error) -> feed.close(), source::onLoop);
+        feed.start(from);
+    }
+
     /** Its feed reads the stored log, and hears of no later entry. */
     private void startOnceLogged(Feed.Source source, Checkpoint from, Executor later) {
         if (result.isDone()) {
@@ -93,8 +110,7 @@ public final class Recomputation implements Feed.Sink {
         if (source.state().timeS() < asOfS) {
             later.execute(() -> startOnceLogged(source, from, later));
         } else {
-            result.whenCompleteAsync((block, error) -> feed.close(), source::onLoop);
-            feed.start(from);
+            feed(source, from);
         }
     }
 

@@ -32,6 +32,10 @@ public final class StoredLogs {
         this.replicas = replicas;
     }
 
+    public boolean leads(int log) {
+        return partitions.leads(log);
+    }
+
     /** It holds every event that was confirmed before the call. Fails with {@code NOT_LEADER} if this node cannot know that. */
     public CompletableFuture<Extent> confirmedExtent(int log, long fromS) {
         return partitions

@@ -78,7 +78,10 @@ final class WorkerLaunch {
 
     /** Other options stay, since a job may need a system property. */
     static void narrow(Map<String, String> environment) {
-        environment.keySet().removeIf(variable -> variable.startsWith("SWITCHYARD_"));
+        environment
+                .keySet()
+                .removeIf(variable ->
+                        variable.matches("SWITCHYARD_.*|AWS_(ACCESS_KEY_ID|SECRET_ACCESS_KEY|SESSION_TOKEN)"));
         for (String variable : OPTION_VARIABLES) {
             environment.computeIfPresent(variable, (same, options) -> {
                 String kept = NODES_OWN.matcher(options).replaceAll("").strip();

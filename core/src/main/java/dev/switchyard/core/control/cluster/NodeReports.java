@@ -92,6 +92,11 @@ public final class NodeReports {
         return last != null && nowMs - last.atMs() < DOWN_AFTER_MS ? last : null;
     }
 
+    /** Also of the nodes that are down. */
+    public List<Heartbeat> lastBeats() {
+        return heard.values().stream().map(Heard::beat).toList();
+    }
+
     public List<Heard> allUp(long nowMs) {
         return heard.values().stream()
                 .filter(last -> nowMs - last.atMs() < DOWN_AFTER_MS)

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param rememberedSince an identity that was accepted from this log time on is a duplicate whatever its time
  * @param certainSince a too-late event with this time or a later one has never counted; null if that holds for any time
  * @param roomRunsOutAt when a node's room for identities runs out at the present rate, or now if it has; null if none does
+ * @param archivedSince the archive lacks events that were accepted before this log time; null if it lacks none
+ * @param archivedThrough it has all that were accepted before this one; null if there is no archive, or until that is known
  * @param ramp the last ramp, also when it has ended
  * @param guards those that have unsealed windows, also after their plans have ended
  * @param ledgerFull why workers are held back, if they are
@@ -45,6 +47,8 @@ public record Status(
         Instant rememberedSince,
         @Nullable Instant certainSince,
         @Nullable Instant roomRunsOutAt,
+        @Nullable Instant archivedSince,
+        @Nullable Instant archivedThrough,
         List<Version> versions,
         @Nullable Ramp ramp,
         List<Guard> guards,

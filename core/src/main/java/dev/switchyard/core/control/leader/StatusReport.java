@@ -97,6 +97,8 @@ public record StatusReport(
                 Words.time(Math.max(firstTickS(), latestOfNodes(Heartbeat.Remembered::sinceS))),
                 certainSinceS == 0 ? null : Words.time(certainSinceS),
                 identityWarnings().roomRunsOutAt(),
+                archive().since(),
+                archive().through(),
                 config.versions().stream()
                         .filter(version -> version.stage() != JobVersion.Stage.LOADING)
                         .map(this::version)
@@ -131,6 +133,11 @@ public record StatusReport(
         return new IdentityWarnings(config.retention(), beats(), timeline.timeS());
     }
 
+    private ArchiveReport archive() {
+        return new ArchiveReport(
+                config.retention().archive(), timeline.routing().logs(charter.settings()), census.lastBeats(), beats());
+    }
+
     private List<Heartbeat> beats() {
         return census.allUp(nowMs).stream().map(NodeReports.Heard::beat).toList();
     }
@@ -154,6 +161,7 @@ public record StatusReport(
                             warnings.add(idle.version() + " does not run on " + node.name() + ": " + idle.cause()));
         }
         warnings.addAll(identityWarnings().all());
+        archive().warning(timeline.timeS()).ifPresent(warnings::add);
         for (String zone : census.complete(roster, nowMs) ? census.silentZones(roster, nowMs) : Set.<String>of()) {
             warnings.add(
                     "No node of zone %s is up. Its replicas are rebuilt elsewhere only after %s of silence. If it will not be back, drain its nodes."

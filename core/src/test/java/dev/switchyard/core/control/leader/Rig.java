@@ -299,6 +299,7 @@ final class Rig {
                                 List.of(),
                                 failures.getOrDefault(name, List.of()),
                                 lateUses.getOrDefault(name, Map.of()),
+                                List.of(),
                                 witness.timeMs(nowMs),
                                 !unsynchronized.contains(name),
                                 certificates.get(name),

@@ -1,0 +1,158 @@
+package dev.switchyard.core.archive;
+
+import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.feed.LogEntry;
+import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.core.partition.LogWalk;
+import dev.switchyard.core.partition.PartitionEntry;
+import dev.switchyard.protocol.Settings;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies one log into the archive. Any number may run at once, on any replicas: they read only committed entries, so whichever
+ * makes the next segment is right, and the others go on from its end. After an exception, make a new one.
+ */
+public final class LogArchiver {
+    /** A segment ends at each multiple of this log time, unless the archiver is behind. */
+    public static final long SEGMENT_S = 4;
+
+    private static final int READ_BYTES = 1 << 20;
+    /** More than one, so that a shorter retention takes hold, and few, so that copying goes on meanwhile. */
+    private static final int DELETIONS_A_SEGMENT = 64;
+
+    /** A replica of the log. */
+    public interface Source {
+        /** One at that time or before it; if there is none, the oldest. */
+        Checkpoint checkpointNear(long timeS);
+
+        /** Applied entries from that index on; none if there are no more. */
+        List<LogEntry> read(long fromIndex, int maxBytes);
+    }
+
+    private final Settings settings;
+    private final IdentityKey key;
+    private final ArchivedLog archive;
+    private final Source source;
+    private final int segmentBytes;
+    private final Deque<LogEntry> unread = new ArrayDeque<>();
+    private @Nullable SegmentHeader newest;
+    private LogWalk walk;
+    private LogPlace place;
+    private LogPlace from;
+    private SegmentWriter segment;
+    private long gatheredBytes;
+    /** Segments before this one are deleted. */
+    private long kept;
+
+    private long expiryLookedS;
+    private long expired;
+
+    public LogArchiver(Settings settings, IdentityKey key, ArchivedLog archive, Source source, int segmentBytes) {
+        this.key = key;
+        this.settings = settings;
+        this.archive = archive;
+        this.source = source;
+        this.segmentBytes = segmentBytes;
+        segment = new SegmentWriter(key, Long.MAX_VALUE);
+        kept = archive.segments.oldest().orElse(0);
+        goOnFrom(archive.newest());
+    }
+
+    private void goOnFrom(@Nullable SegmentHeader stored) {
+        newest = stored;
+        Checkpoint start = source.checkpointNear(stored == null ? 0 : stored.throughS());
+        walk = new LogWalk(settings, start);
+        // A log that has split off has nothing from before its start.
+        place = new LogPlace(start.barrier() < 0 ? 0 : start.timeS(), 0);
+        from = stored == null || stored.to().isBefore(place) ? place : stored.to();
+        unread.clear();
+    }
+
+    /** The newest segment that it knows of. */
+    public @Nullable SegmentHeader newest() {
+        return newest;
+    }
+
+    /**
+     * Reads on, and stores a segment if one is due. Returns false once it has met the end of the log.
+     *
+     * @param keptS for how long segments are kept
+     */
+    public boolean step(long keptS) {
+        while (gatheredBytes < segmentBytes) {
+            if (unread.isEmpty() && !unread.addAll(source.read(walk.index() + 1, READ_BYTES))) {
+                if (place.timeS() / SEGMENT_S > from.timeS() / SEGMENT_S) {
+                    store(keptS);
+                }
+                return false;
+            }
+            take(unread.remove());
+        }
+        store(keptS);
+        return true;
+    }
+
+    private void take(LogEntry stored) {
+        PartitionEntry entry = PartitionEntry.decode(stored.bytes());
+        boolean wanted = !place.isBefore(from);
+        boolean valid = walk.read(stored.index(), entry, (loggedS, backfilled, events) -> {
+            if (wanted && backfilled) {
+                segment.addBackfilled(
+                        loggedS, ((PartitionEntry.Batch) entry).backfill().events());
+            } else if (wanted) {
+                segment.add(loggedS, events);
+            }
+        });
+        if (wanted && entry instanceof PartitionEntry.Barrier barrier && barrier.arrival() != null) {
+            segment.add(walk.timeS(), barrier.arrival());
+        }
+        if (valid) {
+            place = place.next(walk.timeS());
+            gatheredBytes += wanted ? stored.bytes().length() : 0;
+        }
+    }
+
+    private void store(long keptS) {
+        SegmentHeader header = nextHeader(keptS);
+        if (archive.segments.create(header.number(), header.encode(), segment.finish())) {
+            newest = header;
+            from = place;
+            for (int i = 0; i < DELETIONS_A_SEGMENT && kept < Math.min(expired, header.oldest()); i++) {
+                archive.segments.delete(kept++);
+            }
+        } else {
+            goOnFrom(archive.newest());
+        }
+        segment = new SegmentWriter(key, segment.events());
+        gatheredBytes = 0;
+    }
+
+    /** A segment is deleted only once a stored header has given it up, so one that is missing otherwise is damage. */
+    private SegmentHeader nextHeader(long keptS) {
+        SegmentHeader last = newest;
+        if (last == null || !last.to().equals(from)) {
+            // What was logged in a gap may have been backfills of any earlier time, so nothing before it is whole.
+            long number = last == null ? 0 : last.number() + 1;
+            return new SegmentHeader(number, from, place, number, from.timeS(), segment.backfillsAfter(List.of()));
+        }
+        long oldest = Math.max(last.oldest(), findExpired(last, keptS));
+        long wholeFromS = oldest == last.oldest() ? last.wholeFromS() : Math.max(last.wholeFromS(), expiryLookedS);
+        List<BackfillSpan> backfills = last.backfills().stream()
+                .filter(span -> span.lastLoggedS() >= wholeFromS)
+                .toList();
+        return new SegmentHeader(last.number() + 1, from, place, oldest, wholeFromS, segment.backfillsAfter(backfills));
+    }
+
+    /** The first segment that has not expired. A search takes twenty requests, so they expire a hundredth of the time at once. */
+    private long findExpired(SegmentHeader last, long keptS) {
+        long neededS = last.throughS() - keptS;
+        if (neededS > expiryLookedS + keptS / 100) {
+            expired = archive.firstReaching(neededS, Math.min(kept, last.oldest()), last.number());
+            expiryLookedS = neededS;
+        }
+        return expired;
+    }
+}

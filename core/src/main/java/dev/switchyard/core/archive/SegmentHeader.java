@@ -1,0 +1,38 @@
+package dev.switchyard.core.archive;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import java.util.List;
+
+/**
+ * What a segment covers, and what its log's archive held once it was there. So the newest is the log's manifest.
+ *
+ * @param oldest the number of the first segment that may be read. Those before it have expired, or lie before a gap.
+ * @param wholeFromS from that one on, the segments have every event that was logged at this time or later
+ */
+public record SegmentHeader(
+        long number, LogPlace from, LogPlace to, long oldest, long wholeFromS, List<BackfillSpan> backfills) {
+    /** They have every event that was logged before this time. */
+    public long throughS() {
+        return to.timeS();
+    }
+
+    Bytes encode() {
+        Encoder out = to.write(from.write(new Encoder().putVarint(number)))
+                .putVarint(oldest)
+                .putVarint(wholeFromS);
+        return out.putList(backfills, span -> span.write(out)).bytes();
+    }
+
+    static SegmentHeader decode(Bytes bytes) {
+        Decoder in = new Decoder(bytes);
+        return new SegmentHeader(
+                in.getVarint(),
+                LogPlace.read(in),
+                LogPlace.read(in),
+                in.getVarint(),
+                in.getVarint(),
+                in.getList(BackfillSpan::read));
+    }
+}

@@ -1,0 +1,64 @@
+package dev.switchyard.core.archive;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/** A store whose writes can fail before or after they take effect. */
+final class MemoryStore implements ObjectStore {
+    final NavigableMap<String, byte[]> objects = new TreeMap<>();
+    BooleanSupplier fails = () -> false;
+    long readBytes;
+
+    @Override
+    public boolean create(String key, List<Bytes> parts) {
+        failSometimes();
+        Encoder whole = new Encoder();
+        parts.forEach(whole::putRaw);
+        boolean created = objects.putIfAbsent(key, whole.bytes().copy()) == null;
+        failSometimes();
+        return created;
+    }
+
+    private void failSometimes() {
+        if (fails.getAsBoolean()) {
+            throw ArchiveException.unreachable("down");
+        }
+    }
+
+    @Override
+    public Bytes read(String key, long offset, int length) {
+        byte[] whole = objects.get(key);
+        if (whole == null) {
+            return null;
+        }
+        byte[] part = Arrays.copyOfRange(
+                whole, (int) Math.min(offset, whole.length), (int) Math.min(offset + length, whole.length));
+        readBytes += part.length;
+        return Bytes.of(part);
+    }
+
+    @Override
+    public List<String> list(String prefix) {
+        return objects.keySet().stream()
+                .filter(key -> key.startsWith(prefix))
+                .map(key -> key.substring(prefix.length()).replaceFirst("/.*", ""))
+                .distinct()
+                .toList();
+    }
+
+    @Override
+    public void delete(String key) {
+        failSometimes();
+        objects.remove(key);
+    }
+
+    @Override
+    public String locate(String key) {
+        return "memory/" + key;
+    }
+}

@@ -1,0 +1,76 @@
+package dev.switchyard.server.archive;
+
+import dev.switchyard.core.archive.ArchiveException;
+import dev.switchyard.core.archive.ArchiveOwner;
+import dev.switchyard.core.archive.ArchivedLog;
+import dev.switchyard.core.archive.LogArchiver;
+import dev.switchyard.core.archive.ObjectStore;
+import dev.switchyard.core.archive.SegmentHeader;
+import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.feed.LogEntry;
+import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.server.control.ClusterLink;
+import dev.switchyard.server.partition.StoredLogs;
+import java.io.IOException;
+import java.util.List;
+
+/** Runs a {@link LogArchiver} on this node's replica. */
+final class LogCopy implements Copy {
+    private static final int SEGMENT_BYTES =
+            (int) Math.min(32 << 20, Runtime.getRuntime().maxMemory() / 64);
+
+    private final Settings settings;
+    private final ClusterLink link;
+    private final LogArchiver archiver;
+
+    private record OwnReplica(StoredLogs logs, int log) implements LogArchiver.Source {
+        @Override
+        public Checkpoint checkpointNear(long timeS) {
+            StoredLogs.Extent extent = logs.extent(log, timeS).join();
+            Checkpoint from = extent.from();
+            return from != null ? from : checkpointNear(extent.oldestS());
+        }
+
+        @Override
+        public List<LogEntry> read(long fromIndex, int maxBytes) {
+            try {
+                return logs.read(log, fromIndex, maxBytes).stream()
+                        .map(entry -> new LogEntry(entry.index(), entry.bytes()))
+                        .toList();
+            } catch (IOException e) {
+                throw ArchiveException.unreachable("log " + log + " cannot be read: " + e.getMessage());
+            }
+        }
+    }
+
+    LogCopy(Charter charter, ClusterLink link, StoredLogs logs, int log, ObjectStore store, ArchiveOwner owner) {
+        this.link = link;
+        settings = charter.settings();
+
+        archiver = new LogArchiver(
+                settings,
+                new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow()),
+                new ArchivedLog(store, owner, log),
+                new OwnReplica(logs, log),
+                SEGMENT_BYTES);
+    }
+
+    @Override
+    public boolean step() {
+        return archiver.step(link.retention().keptArchiveS(settings));
+    }
+
+    @Override
+    public long sinceS() {
+        SegmentHeader newest = archiver.newest();
+        return newest == null ? 0 : newest.wholeFromS();
+    }
+
+    @Override
+    public long throughS() {
+        SegmentHeader newest = archiver.newest();
+        return newest == null ? 0 : newest.throughS();
+    }
+}

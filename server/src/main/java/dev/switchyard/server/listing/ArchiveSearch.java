@@ -1,0 +1,79 @@
+package dev.switchyard.server.listing;
+
+import dev.switchyard.core.archive.ArchiveException;
+import dev.switchyard.core.archive.Segment;
+import dev.switchyard.core.archive.SegmentScan;
+import dev.switchyard.core.archive.WantedEvents;
+import dev.switchyard.core.listing.EventPage;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.server.archive.NodeArchive;
+import dev.switchyard.server.partition.StoredLogs;
+import dev.switchyard.server.runtime.Loop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Searches the archive for what a log no longer has. Its threads are its own, so that a slow store holds up no search of a log. */
+public final class ArchiveSearch implements AutoCloseable {
+    private final Settings settings;
+    private final NodeArchive archive;
+    private final ExecutorService threads =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("archive-search", true, Thread.MIN_PRIORITY));
+
+    public ArchiveSearch(Settings settings, NodeArchive archive) {
+        this.settings = settings;
+        this.archive = archive;
+    }
+
+    CompletableFuture<LogPage> answer(LogPage.Order order, StoredLogs.Extent log) {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    try {
+                        return search(order, log);
+                    } catch (ArchiveException e) {
+                        return LogPage.refused(e.isLasting() ? 410 : 503, String.valueOf(e.getMessage()));
+                    }
+                },
+                threads);
+    }
+
+    private LogPage search(LogPage.Order order, StoredLogs.Extent log) {
+        long loggedS = order.after().loggedS();
+        NodeArchive.View view = archive.view(order.after().log());
+        boolean joins = view != null && view.newest().throughS() >= log.oldestS();
+        long keptFromS = view != null && joins ? view.newest().wholeFromS() : log.oldestS();
+        if (view == null || loggedS < keptFromS) {
+            return LogPage.refused(
+                    410,
+                    "events are kept only from "
+                            + WantedEvents.firstWholeTime(Math.min(keptFromS, log.oldestS()), settings) + " on");
+        }
+        EventPage page = new EventPage(order.query(), order.after(), order.limit());
+        WantedEvents wanted = order.query().among(settings).loggedFrom(loggedS);
+        if (order.limit() > 0 && fill(page, view.scan(wanted))) {
+            page.reach(view.newest().throughS());
+        }
+        boolean ended = page.cursor().loggedS() > Math.max(wanted.lastInTimeS(), log.lastBackfillS());
+        return LogPage.of(page, ended && !page.isFull(), log.routing().logs(settings));
+    }
+
+    /** Returns whether the archive has no more. */
+    private static boolean fill(EventPage page, SegmentScan scan) {
+        long firstS = page.cursor().loggedS();
+        long untilMs = Loop.nowMs() + LogSearch.TURN_MS;
+        for (Segment segment = scan.next(); segment != null; segment = scan.next()) {
+            segment.forEach(page);
+            page.reach(segment.header().throughS());
+            if (page.isFull() || (Loop.nowMs() >= untilMs && page.cursor().loggedS() > firstS)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public void close() {
+        threads.shutdownNow();
+    }
+}

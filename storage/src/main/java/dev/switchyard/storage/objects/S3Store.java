@@ -1,0 +1,229 @@
+package dev.switchyard.storage.objects;
+
+import dev.switchyard.core.archive.ArchiveException;
+import dev.switchyard.core.archive.ObjectStore;
+import dev.switchyard.core.control.cluster.ArchiveUrl;
+import dev.switchyard.protocol.Bytes;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.SequenceInputStream;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
+import software.amazon.awssdk.auth.credentials.ContainerCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.InstanceProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
+
+/** An archive under a prefix of a bucket, through AWS's own client. */
+final class S3Store implements ObjectStore {
+    private static final Duration SILENCE_LIMIT = Duration.ofSeconds(20);
+    private static final Duration ATTEMPT_LIMIT = Duration.ofMinutes(2);
+    private static final int TAKEN = 412;
+    private static final int PAST_THE_END = 416;
+
+    /** One of AWS's settings; null if it is not set. */
+    interface Environment {
+        @Nullable
+        String get(String property, String variable);
+    }
+
+    private final S3Client client;
+    private final String bucket;
+    private final String prefix;
+
+    private S3Store(S3Client client, String bucket, String prefix) {
+        this.client = client;
+        this.bucket = bucket;
+        this.prefix = prefix;
+    }
+
+    static ObjectStore open(String url, Environment environment) {
+        List<String> names = Arrays.stream(url.substring(ArchiveUrl.S3.length()).split("/", -1))
+                .filter(name -> !name.isEmpty())
+                .toList();
+        String region = Stream.of(
+                        environment.get("aws.region", "AWS_REGION"),
+                        environment.get("aws.region", "AWS_DEFAULT_REGION"))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse("us-east-1");
+        S3ClientBuilder builder = S3Client.builder()
+                .region(Region.of(region))
+                .credentialsProvider(keys(environment))
+                .httpClientBuilder(UrlConnectionHttpClient.builder().socketTimeout(SILENCE_LIMIT))
+                .overrideConfiguration(config -> config.apiCallAttemptTimeout(ATTEMPT_LIMIT))
+                // Many other servers do not know the trailing checksums that it would send.
+                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+                .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+                .serviceConfiguration(
+                        config -> config.chunkedEncodingEnabled(false).expectContinueEnabled(false));
+        Stream.of(
+                        environment.get("aws.endpointUrlS3", "AWS_ENDPOINT_URL_S3"),
+                        environment.get("aws.endpointUrl", "AWS_ENDPOINT_URL"))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .ifPresent(
+                        endpoint -> builder.endpointOverride(endpoint(endpoint)).forcePathStyle(true));
+        return new S3Store(
+                builder.build(),
+                names.get(0),
+                names.stream().skip(1).map(name -> name + "/").collect(Collectors.joining()));
+    }
+
+    private static URI endpoint(String text) {
+        if (!text.matches("https?://[\\w.:\\[\\]/-]+")) {
+            throw ArchiveException.lasting("AWS_ENDPOINT_URL must look like https://host:port");
+        }
+        return URI.create(text);
+    }
+
+    /** Outside EC2, asking for the instance's role would send a request to a stranger's address. So that is only done when told to. */
+    private static AwsCredentialsProvider keys(Environment environment) {
+        AwsCredentialsProviderChain.Builder sources = AwsCredentialsProviderChain.builder()
+                .addCredentialsProvider(SystemPropertyCredentialsProvider.create())
+                .addCredentialsProvider(EnvironmentVariableCredentialsProvider.create())
+                .addCredentialsProvider(ProfileCredentialsProvider.create())
+                .addCredentialsProvider(ContainerCredentialsProvider.create());
+        if ("false".equalsIgnoreCase(environment.get("aws.disableEc2Metadata", "AWS_EC2_METADATA_DISABLED"))) {
+            sources.addCredentialsProvider(InstanceProfileCredentialsProvider.create());
+        }
+        AwsCredentialsProvider chain = sources.build();
+        return () -> {
+            try {
+                return chain.resolveCredentials();
+            } catch (SdkException e) {
+                throw ArchiveException.unreachable(
+                        "there are no keys for S3; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+                                + " for every node, or AWS_EC2_METADATA_DISABLED=false to use the instance's role");
+            }
+        };
+    }
+
+    /** A write that races with another can get 409, which is a failure like any other: the next try learns who won. */
+    @Override
+    public boolean create(String key, List<Bytes> parts) {
+        RequestBody body = RequestBody.fromContentProvider(
+                () -> new SequenceInputStream(Collections.enumeration(parts.stream()
+                        .map(part -> new ByteArrayInputStream(part.array(), part.offset(), part.length()))
+                        .toList())),
+                parts.stream().mapToLong(Bytes::length).sum(),
+                "application/octet-stream");
+        try {
+            client.putObject(
+                    request -> request.bucket(bucket)
+                            .key(prefix + key)
+                            .ifNoneMatch("*")
+                            .checksumCRC32C(checksum(parts)),
+                    body);
+            return true;
+        } catch (SdkException | UncheckedIOException e) {
+            // A server that refuses early hangs up while the body is still being sent, and its answer is lost.
+            if (e instanceof S3Exception answer ? answer.statusCode() == TAKEN : read(key, 0, 1) != null) {
+                return false;
+            }
+            throw failed("write", key, e);
+        }
+    }
+
+    /** The log is trimmed on the store's word, so that must cover the bytes that were meant. */
+    private static String checksum(List<Bytes> parts) {
+        CRC32C crc = new CRC32C();
+        parts.forEach(part -> crc.update(part.array(), part.offset(), part.length()));
+        return Base64.getEncoder()
+                .encodeToString(ByteBuffer.allocate(Integer.BYTES)
+                        .putInt((int) crc.getValue())
+                        .array());
+    }
+
+    @Override
+    public @Nullable Bytes read(String key, long offset, int length) {
+        String range = "bytes=" + offset + "-" + (offset + length - 1);
+        try {
+            return Bytes.of(client.getObject(
+                    request -> request.bucket(bucket).key(prefix + key).range(range), (response, in) -> {
+                        byte[] bytes = new byte[(int) Math.min(length, response.contentLength())];
+                        new DataInputStream(in).readFully(bytes);
+                        return bytes;
+                    }));
+        } catch (SdkException | UncheckedIOException e) {
+            if (e instanceof S3Exception answer && answer.statusCode() == PAST_THE_END) {
+                return Bytes.EMPTY;
+            }
+            if (e instanceof S3Exception answer
+                    && "NoSuchKey".equals(answer.awsErrorDetails().errorCode())) {
+                return null;
+            }
+            throw failed("read", key, e);
+        }
+    }
+
+    @Override
+    public List<String> list(String folder) {
+        try {
+            return client
+                    .listObjectsV2Paginator(request ->
+                            request.bucket(bucket).prefix(prefix + folder).delimiter("/"))
+                    .stream()
+                    .flatMap(page -> Stream.concat(
+                            page.contents().stream().map(S3Object::key),
+                            page.commonPrefixes().stream().map(CommonPrefix::prefix)))
+                    .map(key -> key.substring(prefix.length() + folder.length()).replace("/", ""))
+                    .toList();
+        } catch (SdkException | UncheckedIOException e) {
+            throw failed("list", folder, e);
+        }
+    }
+
+    @Override
+    public void delete(String key) {
+        try {
+            client.deleteObject(request -> request.bucket(bucket).key(prefix + key));
+        } catch (SdkException | UncheckedIOException e) {
+            throw failed("delete", key, e);
+        }
+    }
+
+    @Override
+    public String locate(String key) {
+        return ArchiveUrl.S3 + bucket + "/" + prefix + key;
+    }
+
+    /** A server's own words are left out, since they can quote the request's credentials. */
+    private ArchiveException failed(String verb, String key, RuntimeException cause) {
+        String why = cause instanceof S3Exception answer
+                ? "HTTP " + answer.statusCode() + " "
+                        + Objects.toString(answer.awsErrorDetails().errorCode(), "")
+                : String.valueOf(cause.getMessage());
+        return ArchiveException.unreachable("cannot " + verb + " " + locate(key) + ": " + why);
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+}
