@@ -14,8 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -95,6 +95,13 @@ public final class DiffCommand extends ClusterCommand {
         if (comparisons.isEmpty()) {
             return "No window has been compared yet. `ramp start` runs a candidate in shadow.";
         }
+        NavigableSet<Long> ramps = firstEpochsOfRamps(operator);
+        boolean uncompared = comparisons.stream().allMatch(each -> ramps.higher(each.epoch()) != null);
+        return (uncompared ? "No window of the last ramp has been compared. These are from before it.\n" : "")
+                + describe(comparisons, ramps, operator);
+    }
+
+    private String describe(List<Comparison> comparisons, NavigableSet<Long> plans, Operator operator) {
         Table windows = new Table("WINDOW", "AGAINST", "ROWS", "DIFFERING", "BY UP TO");
         for (Comparison each :
                 comparisons.subList(Math.max(0, comparisons.size() - WINDOWS_SHOWN), comparisons.size())) {
@@ -117,7 +124,6 @@ public final class DiffCommand extends ClusterCommand {
                             ? "No compared window differs."
                             : "No such row is known to differ.");
         }
-        NavigableSet<Long> plans = firstEpochsOfPlans(operator);
         long newest = differing.stream().mapToLong(Comparison::epoch).max().orElseThrow();
         long since = Objects.requireNonNullElse(plans.floor(newest), 0L);
         boolean earlier = plans.higher(newest) != null;
@@ -128,11 +134,19 @@ public final class DiffCommand extends ClusterCommand {
         return windows + "\n" + (earlier ? "These rows are from before the last plan.\n" : "") + rows(shown);
     }
 
-    private static NavigableSet<Long> firstEpochsOfPlans(Operator operator) {
-        return Operator.convert(operator.get("/v1/trail?limit=10000"), Trail.class).entries().stream()
-                .filter(entry -> entry.action().equals("ramp_start"))
-                .map(entry -> Objects.requireNonNull(entry.epoch()))
-                .collect(Collectors.toCollection(TreeSet::new));
+    /** A plan always begins a ramp, and a step by hand does if the last one had ended. */
+    private static NavigableSet<Long> firstEpochsOfRamps(Operator operator) {
+        NavigableSet<Long> first = new TreeSet<>();
+        boolean ended = true;
+        for (TrailEntry entry : Operator.convert(operator.get("/v1/trail?limit=10000"), Trail.class)
+                .entries()) {
+            if (entry.action().equals("ramp_start") || (ended && entry.action().equals("ramp_set"))) {
+                first.add(Objects.requireNonNull(entry.epoch()));
+                ended = false;
+            }
+            ended |= Set.of("ramp_complete", "ramp_stop", "rollback").contains(entry.action());
+        }
+        return first;
     }
 
     /** Allowed differences go on after a forbidden one, and the first forbidden one is what ends a ramp. */

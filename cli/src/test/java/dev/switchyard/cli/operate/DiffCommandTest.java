@@ -46,6 +46,16 @@ class DiffCommandTest {
         assertThat(diff(null)).contains("expected").doesNotContain("culprit", "before the last plan");
     }
 
+    @Test
+    void norForThoseOfARampThatWasSetByHandAfterItsRollback() throws IOException {
+        planStarts(2);
+        differs(3, "culprit", false);
+        trail.add(new TrailEntry(4, Instant.EPOCH, "ana", "rollback", "", 4L));
+        trail.add(new TrailEntry(5, Instant.EPOCH, "ana", "ramp_set", "", 5L));
+
+        assertThat(diff(null)).startsWith("No window of the last ramp has been compared");
+    }
+
     private void planStarts(long epoch) {
         trail.add(new TrailEntry(epoch, Instant.EPOCH, "ana", "ramp_start", "", epoch));
     }
