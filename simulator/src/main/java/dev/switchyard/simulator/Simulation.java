@@ -215,6 +215,9 @@ final class Simulation {
     /** The backup is from any moment. The old cluster may go on for a while, even once the new one is founded. */
     private Simulation moveAfterLoss(Faults faults) {
         boolean allowIncomplete = world.chance(0.4);
+        if (allowIncomplete && world.chance(0.6)) { // Other faults seldom silence a log just when it has backfills.
+            IntStream.range(0, settings.logs()).filter(log -> world.chance(0.7)).forEach(cluster.silentToBackups::add);
+        }
         CompletableFuture<Mover.File> taken =
                 new Mover(this).backUp(start -> allowIncomplete || start.silentLogs() == 0);
         world.runUntil(taken::isDone, 100, 10_000);

@@ -15,10 +15,12 @@ import dev.switchyard.simulator.world.Replica;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class Cluster {
     private static final long PATIENCE_MS = 2000;
 
+    public final Set<Integer> silentToBackups = new HashSet<>();
     public final World world;
     public final Charter charter;
     public final List<Node> nodes;

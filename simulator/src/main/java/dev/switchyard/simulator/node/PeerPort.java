@@ -82,6 +82,9 @@ final class PeerPort implements LedLogs {
 
     @Override
     public CompletableFuture<LogDue> due(int log, int logs) {
+        if (node.cluster.silentToBackups.contains(log)) {
+            return CompletableFuture.failedFuture(new RpcException(RpcException.Kind.FAILED, "it does not say"));
+        }
         return CompletableFuture.completedFuture(LogDue.of(log(log).state(), node.cluster.charter.settings(), logs));
     }
 
