@@ -5,9 +5,11 @@ import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.load.generate.Batch;
 import dev.switchyard.load.generate.Generator;
 import dev.switchyard.load.generate.Population;
+import dev.switchyard.load.generate.TenantGroups;
 import dev.switchyard.load.send.ClientSender;
 import dev.switchyard.load.send.HttpSender;
 import dev.switchyard.load.send.Sender;
+import dev.switchyard.load.send.TenantRouter;
 import dev.switchyard.load.verify.EventCounts;
 import dev.switchyard.load.verify.Rules;
 import dev.switchyard.load.verify.Verifier;
@@ -78,11 +80,13 @@ public final class Load implements AutoCloseable {
         verifier = new Verifier(new Rules(settings, population, plan.scales), System::currentTimeMillis);
         reader = new WindowReader(endpoints, population, verifier, stopwatches);
         patrol = new Patrol(settings, verifier, reader);
+        TenantRouter router = plan.routed ? new TenantRouter(endpoints) : null;
         sender = plan.via == LoadPlan.Via.CLIENT
                 ? new ClientSender(endpoints, population, plan.eventsPerS == 0)
                 : new HttpSender(
                         endpoints,
                         population,
+                        router,
                         plan.connections(),
                         plan.gzippedShare,
                         Math.max(1, plan.threads()),
@@ -90,8 +94,13 @@ public final class Load implements AutoCloseable {
         traffic = new Traffic(sender, verifier, stopwatches);
         for (int i = 0; i < plan.threads(); i++) {
             int stream = i;
-            Generator generator = new Generator(plan.shape, population, settings, stream);
-            generators.add(thread("generator-" + stream, () -> traffic.run(plan, generator, stream)));
+            TenantGroups tenants = router == null
+                    ? TenantGroups.mixed(plan.shape, population, settings, stream)
+                    : TenantGroups.of(router.groupOfBucket(), plan.shape, population, settings, stream);
+            generators.add(thread("generator-" + stream, () -> traffic.run(plan, tenants, stream)));
+        }
+        if (router != null) {
+            readers.add(thread("router", router::follow));
         }
         readers.add(thread("rows", () -> patrol.checkRows(plan.recheckEvery)));
         readers.add(thread("verifier", traffic::verify));

@@ -15,6 +15,7 @@ public final class LoadPlan {
     final Shape shape;
     final Map<String, BigDecimal> scales = new ConcurrentHashMap<>();
     Via via = Via.CLIENT;
+    boolean routed;
     double eventsPerS;
     Pacer.Steps steps = Pacer.Steps.NONE;
     double burst = 1;
@@ -37,6 +38,12 @@ public final class LoadPlan {
 
     public LoadPlan via(Via newVia) {
         via = newVia;
+        return this;
+    }
+
+    /** Whether each HTTP request has only tenants that share their logs, and goes to one of those logs' leaders. */
+    public LoadPlan routed(boolean byTenant) {
+        routed = byTenant;
         return this;
     }
 

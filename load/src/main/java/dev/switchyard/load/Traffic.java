@@ -3,6 +3,7 @@ package dev.switchyard.load;
 import dev.switchyard.load.generate.Batch;
 import dev.switchyard.load.generate.Generator;
 import dev.switchyard.load.generate.Pacer;
+import dev.switchyard.load.generate.TenantGroups;
 import dev.switchyard.load.send.Sender;
 import dev.switchyard.load.verify.Verifier;
 import java.util.List;
@@ -29,13 +30,15 @@ final class Traffic {
     }
 
     /** Sends until the thread is interrupted. The sender's backpressure bounds how many batches exist. */
-    void run(LoadPlan plan, Generator generator, int stream) throws InterruptedException {
+    void run(LoadPlan plan, TenantGroups tenants, int stream) throws InterruptedException {
         Pacer pacer = new Pacer(plan.steps, plan.eventsPerS, plan.threads(), plan.burst);
         SplittableRandom sizes = new SplittableRandom(stream);
-        Queue<Batch> answered = new ConcurrentLinkedQueue<>();
         int fewest = plan.fewestInBatch();
         int most = plan.mostInBatch();
         while (!Thread.interrupted()) {
+            TenantGroups.Group group = tenants.next();
+            Generator generator = group.generator();
+            Queue<Batch> answered = group.answered();
             Batch batch = Objects.requireNonNullElseGet(answered.poll(), () -> new Batch(most));
             boolean repeats = generator.repeats(batch);
             int size = repeats ? batch.size : sizes.nextInt(fewest, most + 1);

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Maps a tenant to its bucket, an event to its partition, and a partition to the log that carries it. A log is numbered
@@ -54,6 +56,16 @@ public record Partitioner(int partitions, int logs, int spread, int stride) {
     /** For a caller that knows the bucket already. */
     public int log(int bucket, int shift) {
         return (bucket % partitions + shift) % logs;
+    }
+
+    /** The logs that a bucket's events go to, in order. */
+    public List<Integer> logsOf(int bucket) {
+        return IntStream.range(0, spread)
+                .map(way -> log(bucket, way * stride))
+                .distinct()
+                .sorted()
+                .boxed()
+                .toList();
     }
 
     /** How far the event's id moves it from its tenant's first partition. */

@@ -29,6 +29,9 @@ final class LoadOptions {
     @Option(names = "--via", paramLabel = "client|http", description = "The Java client, or JSON over HTTP.")
     private LoadPlan.@Nullable Via via;
 
+    @Option(names = "--routed", description = "Route HTTP requests by tenant. It needs the URL of every node.")
+    private boolean routed;
+
     @Option(names = "--rate", paramLabel = "EVENTS_PER_S", description = "Open loop at this rate; 0 is flat out.")
     private @Nullable Long rate;
 
@@ -165,12 +168,14 @@ final class LoadOptions {
     /** @param more the command's own part of the shape and of the plan */
     LoadPlan plan(Function<Shape, LoadPlan> more) {
         try {
+            Shape.require(!routed || via() == LoadPlan.Via.HTTP, "--routed needs --via http");
             Shape.require(burst() == 1 || rate() > 0, "--burst needs --rate");
             Shape.require(
                     late() + tooLate() + early + stray <= 100,
                     "--late, --too-late, --early and --stray add up to more than 100");
             LoadPlan plan = more.apply(shape())
                     .via(via())
+                    .routed(routed)
                     .rate((double) rate())
                     .burst(burst())
                     .gzipped(gzipped() / 100)
@@ -251,6 +256,7 @@ final class LoadOptions {
         all.put("batch", List.of(plan.fewestInBatch(), plan.mostInBatch()));
         if (via() == LoadPlan.Via.HTTP) {
             all.put("connections", plan.connections());
+            all.put("routed", routed);
         }
         return all;
     }

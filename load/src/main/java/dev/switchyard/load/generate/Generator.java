@@ -3,6 +3,7 @@ package dev.switchyard.load.generate;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import java.util.SplittableRandom;
+import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -21,6 +22,7 @@ public final class Generator {
     private final Population population;
     private final Settings settings;
     private final SplittableRandom random;
+    private final ToIntFunction<SplittableRandom> randomSeries;
     private final long[] sourceSkewMs;
     private final double unusualShare;
     /** Accepted events, replaced at random, so that resends come after every kind of delay. */
@@ -36,6 +38,22 @@ public final class Generator {
         sourceSkewMs =
                 root.longs(shape.sources, -shape.skewMs, shape.skewMs + 1).toArray();
         random = Stream.generate(root::split).limit(stream + 1L).toList().get(stream);
+        randomSeries = population::randomSeries;
+    }
+
+    private Generator(Generator parent, ToIntFunction<SplittableRandom> randomSeries) {
+        shape = parent.shape;
+        population = parent.population;
+        settings = parent.settings;
+        unusualShare = parent.unusualShare;
+        sourceSkewMs = parent.sourceSkewMs;
+        random = parent.random.split();
+        this.randomSeries = randomSeries;
+    }
+
+    /** One with other ids, whose events are of the series that are drawn so. */
+    Generator drawing(ToIntFunction<SplittableRandom> series) {
+        return new Generator(this, series);
     }
 
     /** Replaces the events of a batch. Those that it held, if they were accepted, are where resends come from. */
@@ -81,7 +99,7 @@ public final class Generator {
     }
 
     private void create(Batch batch, int event) {
-        batch.series[event] = population.randomSeries(random);
+        batch.series[event] = randomSeries.applyAsInt(random);
         batch.idHigh[event] = (random.nextLong() & ~0xF000L) | 0x4000L;
         batch.idLow[event] = (random.nextLong() >>> 2) | Long.MIN_VALUE;
         batch.units[event] = 1 + (((random.nextLong() >>> 32) * (MAX_UNITS - 1)) >>> 32);

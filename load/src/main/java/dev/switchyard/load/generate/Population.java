@@ -35,6 +35,7 @@ public final class Population {
     private final int lastBucket;
     private final int slicedSeries;
     private final List<String> meterNames;
+    private final double[] shares;
     private final ZipfTable popularity;
 
     public Population(Shape shape) {
@@ -60,8 +61,8 @@ public final class Population {
         buckets = part.senders().stream()
                 .mapToInt(sender -> allBuckets[sender.rank()])
                 .toArray();
-        popularity = new ZipfTable(
-                part.senders().stream().mapToDouble(Part.Sender::share).toArray());
+        shares = part.senders().stream().mapToDouble(Part.Sender::share).toArray();
+        popularity = new ZipfTable(shares);
         slicedSeries = part.slices() * meters;
         meterNames = Stream.of("", "_" + shape.part)
                 .flatMap(ending -> METERS.stream().limit(meters).map(meter -> meter + ending))
@@ -104,6 +105,11 @@ public final class Population {
 
     public int randomSeries(SplittableRandom random) {
         return popularity.rank(random.nextLong()) * meters + random.nextInt(meters);
+    }
+
+    /** Of this generator's events. */
+    double share(int series) {
+        return shares[series / meters] / meters;
     }
 
     public String tenant(int series) {

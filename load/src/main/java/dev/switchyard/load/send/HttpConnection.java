@@ -31,7 +31,7 @@ final class HttpConnection {
     private final Shared shared;
     private final EventLoop loop;
     /** Where it sends, unless that node is silent. */
-    private int home;
+    private volatile int home;
 
     private int node;
     private @Nullable ChannelFuture connection;
@@ -53,6 +53,15 @@ final class HttpConnection {
         this.loop = loop;
         home = number % shared.dialer().nodes();
         node = home;
+    }
+
+    int home() {
+        return home;
+    }
+
+    /** Call it only while it is idle. */
+    void moveTo(int newHome) {
+        home = newHome;
     }
 
     void post(Batch batch, ByteBuf body, Runnable done) {

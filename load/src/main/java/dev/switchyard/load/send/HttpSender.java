@@ -19,8 +19,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
 /** Posts JSON over a fixed number of connections, spread over the nodes, each with one request at a time. */
 public final class HttpSender implements Sender {
@@ -28,20 +30,26 @@ public final class HttpSender implements Sender {
 
     private final Network network;
     private final TimedGets probes;
+    private final ToIntFunction<Batch> nodeOf;
     private final double gzippedShare;
     private final List<HttpConnection> connections = new ArrayList<>();
     private final BlockingQueue<HttpConnection> idle;
     private final ThreadLocal<CloudEventWriter> writers;
 
-    /** @param problems told of each reply that refuses a request as a whole */
+    /**
+     * @param router null to send each batch to any node
+     * @param problems told of each reply that refuses a request as a whole
+     */
     public HttpSender(
             Endpoints endpoints,
             Population population,
+            @Nullable TenantRouter router,
             int connectionCount,
             double gzippedShare,
             int threads,
             Consumer<String> problems) {
         this.gzippedShare = gzippedShare;
+        nodeOf = batch -> router == null ? TenantRouter.ANY_NODE : router.nodeOf(population.bucket(batch.series[0]));
         NameTable.OfLoad names = new NameTable.OfLoad(population);
         writers = ThreadLocal.withInitial(() -> new CloudEventWriter(names));
         idle = new LinkedBlockingQueue<>(connectionCount);
@@ -62,7 +70,22 @@ public final class HttpSender implements Sender {
 
     @Override
     public void send(Batch batch, Runnable done) throws InterruptedException {
-        idle.take().post(batch, body(batch), done);
+        connectionTo(nodeOf.applyAsInt(batch)).post(batch, body(batch), done);
+    }
+
+    /** If that node has no idle connection, it gets the one that has been idle longest. */
+    private HttpConnection connectionTo(int node) throws InterruptedException {
+        if (node == TenantRouter.ANY_NODE) {
+            return idle.take();
+        }
+        for (HttpConnection connection : idle) {
+            if (connection.home() == node && idle.remove(connection)) {
+                return connection;
+            }
+        }
+        HttpConnection moved = idle.take();
+        moved.moveTo(node);
+        return moved;
     }
 
     private ByteBuf body(Batch batch) {

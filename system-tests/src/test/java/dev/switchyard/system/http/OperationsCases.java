@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.control.Command;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.system.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -67,6 +69,24 @@ abstract class OperationsCases {
                         .json()
                         .findValuesAsText("start"))
                 .contains(time.toString());
+    }
+
+    @Test
+    void aTenantsDestinationIsAmongTheNodesAndItsBucketIsInTheTable() {
+        List<String> nodes = new ArrayList<>();
+        operator.get("/v1/status")
+                .json()
+                .get("nodes")
+                .forEach(node -> nodes.add(node.get("host").asText() + ":" + node.get("port")));
+        JsonNode one = operator.get("/v1/tenants/m%C3%BCller/destination").json();
+        JsonNode all = operator.get("/v1/destinations").json();
+
+        assertThat(one.get("bucket").asInt()).isEqualTo(Partitioner.bucket("müller"));
+        assertThat(one.get("nodes")).isNotEmpty().allMatch(node -> nodes.contains(node.asText()));
+        assertThat(all.get("group_of_bucket"))
+                .hasSize(Partitioner.BUCKETS)
+                .allMatch(group ->
+                        nodes.contains(all.at("/groups/" + group + "/0").asText()));
     }
 
     @Test
