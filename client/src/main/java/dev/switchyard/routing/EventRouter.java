@@ -235,7 +235,7 @@ public final class EventRouter implements AutoCloseable {
         Consumer<Flight> gather = flight -> byNode.computeIfAbsent(flight.address, unused -> new ArrayList<>())
                 .add(flight);
         for (LogQueue queue : queues) {
-            queue.intake.dropOldSpares(nowMs);
+
             if (!queue.intake.isIdle()) {
                 if (cutOff.getAsBoolean()) {
                     queue.giveUpOnOlder(nowMs - CUT_OFF_PATIENCE_MS, Setback.NO_LEADER);

@@ -1,5 +1,6 @@
 package dev.switchyard.routing;
 
+import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,15 +13,15 @@ final class Intake {
 
     private static final int MIN_CAPACITY = 256;
     private static final int MAX_SPARES = 16;
-    private static final long SPARE_MS = 1_000;
-
-    private record Spare(byte[] array, long sinceMs) {}
 
     private final AtomicLong routerBytes;
     private final long maxBytes;
     private final Deque<Chunk> chunks = new ArrayDeque<>();
-    /** The arrays of answered chunks, newest first. Writing to new memory costs several times as much. */
-    private final Deque<Spare> spares = new ArrayDeque<>();
+    /**
+     * The arrays of answered chunks, newest first. Writing to new memory costs several times as much. No limit counts them, and
+     * a router may serve hundreds of logs, so the collector may take them.
+     */
+    private final Deque<WeakReference<byte[]>> spares = new ArrayDeque<>();
 
     private long sequence;
     /** The size of the larger recent chunks. */
@@ -65,19 +66,13 @@ final class Intake {
     }
 
     /** Takes back the memory of a chunk that nobody reads any more. */
-    void reuse(Chunk answered, long nowMs) {
+    void reuse(Chunk answered) {
         byte[] array = answered.bytes().array();
-        if (routerBytes.get() == 0) {
-            spares.clear();
-        }
-        if (spares.size() < MAX_SPARES && array.length <= 2 * Chunk.MAX_BYTES) {
-            spares.push(new Spare(array, nowMs));
-        }
-    }
 
-    /** No limit counts them, and a router may serve hundreds of logs, each of which was busy once. */
-    void dropOldSpares(long nowMs) {
-        while (!spares.isEmpty() && nowMs - spares.getLast().sinceMs > SPARE_MS) {
+        if (array.length <= 2 * Chunk.MAX_BYTES) {
+            spares.push(new WeakReference<>(array));
+        }
+        if (spares.size() > MAX_SPARES) {
             spares.removeLast();
         }
     }
@@ -88,7 +83,7 @@ final class Intake {
             chunks.getLast().trim();
         }
         int capacity = Math.min(Chunk.MAX_BYTES, 2 * expectedBytes + MIN_CAPACITY);
-        byte[] spare = spares.isEmpty() ? null : spares.pop().array;
+        byte[] spare = spares.isEmpty() ? null : spares.pop().get();
         // One that is far too large would hold memory that no limit counts.
         if (spare == null || spare.length < Math.min(capacity, expectedBytes) || spare.length > 8 * capacity) {
             spare = new byte[capacity];

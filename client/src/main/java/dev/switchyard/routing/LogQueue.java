@@ -269,7 +269,7 @@ final class LogQueue {
         }
         // An attempt that was given up may still be read by whoever has it.
         if (!chunk.inDoubt) {
-            intake.reuse(chunk, nowMs);
+            intake.reuse(chunk);
         }
     }
 

@@ -288,10 +288,15 @@ public final class EventReader {
         }
         Bytes rest = rest();
         Encoder out = new Encoder(restOffset - start + rest.length()).putRaw(array, start, restOffset - start);
-        int spelledScale = array[start + EventFormat.SIZES_AT + Integer.BYTES];
-        long sizes = EventFormat.sizes(seriesLength, sourceKeyLength, spelledScale, rest.length(), false);
-        Encoder.putFixedAt(out.array(), EventFormat.SIZES_AT, sizes);
+        putSizes(out.array(), 0, rest.length(), false);
         return out.putRaw(rest).bytes();
+    }
+
+    /** Completes the head of a copy of this event that has another rest. */
+    public void putSizes(byte[] copy, int from, int newRestLength, boolean isPacked) {
+        int spelledScale = array[start + EventFormat.SIZES_AT + Integer.BYTES];
+        long sizes = EventFormat.sizes(seriesLength, sourceKeyLength, spelledScale, newRestLength, isPacked);
+        Encoder.putFixedAt(copy, from + EventFormat.SIZES_AT, sizes);
     }
 
     /** How long {@link #plain} can be. */

@@ -41,10 +41,10 @@ public final class UsedPieces {
         }
     }
 
-    /** What follows the run's last event. */
+    /** What follows the run's last event: nothing, if none is packed. */
     public Bytes ending() {
         Encoder out = new Encoder(1024).putFixed(table.id).putFixed(0).putFixed(EventFormat.PIECES_FOLLOW);
         table.write(bits, out);
-        return out.bytes();
+        return out.size() == EventFormat.HEAD_BYTES ? Bytes.EMPTY : out.bytes();
     }
 }

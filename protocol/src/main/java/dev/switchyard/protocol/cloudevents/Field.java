@@ -38,6 +38,9 @@ final class Field {
     final int keyBytes;
     final Role role;
 
+    /** Whether more rules than those of JSON bear on it in a rest. */
+    final boolean isInterpreted;
+
     /** Guesses: the member that follows it, and its own first member. */
     Field next = this;
 
@@ -79,6 +82,7 @@ final class Field {
         Escapes.appendResolved(key.array(), 1, keyBytes - 1, resolved);
         String name = new String(resolved.array(), 0, resolved.size(), UTF_8);
         role = roleOf(name);
+        isInterpreted = depth == 1 ? Attribute.of(Text.of(name)) != null : depth == 2 && role != Role.ORDINARY;
         original = parent == null ? this : parent.originals.computeIfAbsent(name, first -> this);
     }
 

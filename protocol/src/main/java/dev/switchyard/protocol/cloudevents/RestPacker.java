@@ -2,6 +2,7 @@ package dev.switchyard.protocol.cloudevents;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.PackedRest;
 import dev.switchyard.protocol.PieceTable;
 import dev.switchyard.protocol.Words;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * comparison finds the key's end, whether it is repeated, and how its values are packed. Space between tokens is dropped.
  */
 public final class RestPacker extends ValueScanner {
+    /** What is longer travels as text, since the limit on a rest counts its space. */
+    static final int MAX_SENT_BYTES = EventFormat.MAX_REST_BYTES / 2;
+
     /** An object that lies deeper is one value. */
     private static final int MAX_DEPTH = 7;
 
@@ -43,6 +47,9 @@ public final class RestPacker extends ValueScanner {
     private int textBytes;
     private int nextLead;
 
+    /** After {@link #pack(byte[], int, int)}. */
+    boolean hasInterpretedKey;
+
     public RestPacker(PieceTable pieces) {
         super(EventScanner.MAX_KEYS);
         this.pieces = pieces;
@@ -50,7 +57,10 @@ public final class RestPacker extends ValueScanner {
 
     /** Valid until the next call. Empty unless it is plainly a JSON object with members, for whose pieces there is room. */
     public Bytes pack(byte[] rest, int offset, int length) {
-        int from = beginWithSlack(rest, offset, length);
+        boolean hasSlack = rest.length - offset - length >= SLACK;
+        int from = hasSlack ? offset : 0;
+        begin(hasSlack ? rest : Arrays.copyOfRange(rest, offset, offset + length + SLACK), from + length);
+        hasInterpretedKey = false;
         clear();
         boolean packed = json[from] == '{' && members(fields.root, skipSpace(from + 1)) == limit;
         return new Bytes(out, 0, packed ? size : 0);
@@ -67,14 +77,15 @@ public final class RestPacker extends ValueScanner {
         return size;
     }
 
-    /** No less than the length of the rest as JSON. */
-    int mostTextBytes() {
-        return textBytes + MAX_DEPTH;
-    }
-
-    /** It needs the room of {@link Words#copy}. */
-    void copyTo(byte[] run, int at) {
+    /** Writes the rest of an event, padded, and returns where it ends. It needs room for that or its JSON, and for {@link Words#copy}. */
+    int copyTo(byte[] run, int eventFrom, int at) {
         Words.copy(out, 0, run, at, size);
+        int leastEnd = eventFrom + PackedRest.leastEventBytes(at - eventFrom + textBytes + MAX_DEPTH);
+        if (at + size >= leastEnd) {
+            return at + size;
+        }
+        Arrays.fill(run, at + size, leastEnd + PackedRest.HEAD_BYTES, (byte) 0);
+        return leastEnd + PackedRest.HEAD_BYTES;
     }
 
     /** Packs one member of the rest itself. */
@@ -131,7 +142,9 @@ public final class RestPacker extends ValueScanner {
             if (field == null) {
                 return giveUp();
             }
-            at = skipSpace(pack(field, colon(at + field.keyBytes)));
+            int valueFrom = colon(at + field.keyBytes);
+            hasInterpretedKey |= field.isInterpreted && (field != data || json[valueFrom] != '{');
+            at = skipSpace(pack(field, valueFrom));
             more = json[at] == ',';
             at = more ? skipSpace(at + 1) : at;
         }

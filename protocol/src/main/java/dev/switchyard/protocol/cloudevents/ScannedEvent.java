@@ -3,10 +3,8 @@ package dev.switchyard.protocol.cloudevents;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
-import dev.switchyard.protocol.PackedRest;
 import dev.switchyard.protocol.Words;
 import java.time.DateTimeException;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Where {@link EventScanner} found the parts of one event. It writes the bytes that {@link EventDraft} would. */
@@ -65,8 +63,8 @@ final class ScannedEvent {
      * @param packer given if that has the rest
      */
     boolean write(byte[] json, int jsonBytes, Encoder run, @Nullable RestPacker packer) {
-        // The limit on a rest counts its space, which a packer drops.
-        if (jsonBytes > (packer == null ? 2 * EventFormat.MAX_REST_BYTES : EventFormat.MAX_REST_BYTES / 2)) {
+
+        if (jsonBytes > (packer == null ? 2 * EventFormat.MAX_REST_BYTES : RestPacker.MAX_SENT_BYTES)) {
             return false;
         }
         long timeNanos = readTime(json);
@@ -83,7 +81,7 @@ final class ScannedEvent {
         int sourceEnd = putName(nameText, source, out, seriesEnd);
         int idEnd = EventFormat.putId(out, sourceEnd, nameText, id.from, id.length);
         int restFrom = value.isNarrow() ? idEnd : putWideAmount(out, idEnd);
-        int restEnd = packer == null ? putRest(json, out, restFrom) : putPacked(packer, out, start, restFrom);
+        int restEnd = packer == null ? putRest(json, out, restFrom) : packer.copyTo(out, start, restFrom);
         int scale = EventFormat.scaleOf(value);
         Encoder.putFixedAt(out, start, timeNanos);
         Encoder.putFixedAt(out, start + Long.BYTES, scale < 0 ? 0 : value.unscaled());
@@ -141,17 +139,6 @@ final class ScannedEvent {
         value.write(scratch);
         System.arraycopy(scratch.array(), 0, out, at, scratch.size());
         return at + scratch.size();
-    }
-
-    private static int putPacked(RestPacker packer, byte[] out, int eventFrom, int from) {
-        packer.copyTo(out, from);
-        int end = from + packer.size();
-        int leastEnd = eventFrom + PackedRest.leastEventBytes(from - eventFrom + packer.mostTextBytes());
-        if (end >= leastEnd) {
-            return end;
-        }
-        Arrays.fill(out, end, leastEnd + PackedRest.HEAD_BYTES, (byte) 0);
-        return leastEnd + PackedRest.HEAD_BYTES;
     }
 
     /** Whether the amount does not tell how it was spelled. */

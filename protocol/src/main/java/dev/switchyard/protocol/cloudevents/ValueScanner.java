@@ -5,7 +5,6 @@ import static dev.switchyard.protocol.Decoder.fixedAt;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Words;
-import java.util.Arrays;
 
 /**
  * Passes over JSON that is plainly valid, a word at a time. It gives up on anything else,
@@ -66,16 +65,6 @@ class ValueScanner {
         hasEscapedKey = false;
     }
 
-    /** Begins on a copy, if the array has no slack after the text. Returns where the text then starts. */
-    final int beginWithSlack(byte[] array, int offset, int length) {
-        if (array.length - offset - length >= SLACK) {
-            begin(array, offset + length);
-            return offset;
-        }
-        begin(Arrays.copyOfRange(array, offset, offset + length + SLACK), length);
-        return 0;
-    }
-
     /** So that a scanner that is kept does not keep a body. */
     final void release() {
         json = Bytes.EMPTY.array();
@@ -84,9 +73,6 @@ class ValueScanner {
     final int giveUp() {
         return limit + 1;
     }
-
-    /** Hears of each key of an object inside a {@link #value}. */
-    void noteKey(int keyFrom, int valueFrom, int depth) {}
 
     /** Whether the last key is {@code value}, in any case. */
     final boolean keyIsValue() {
@@ -249,9 +235,7 @@ class ValueScanner {
             if (valueFrom >= limit || depth > JsonScanner.MAX_DEPTH) {
                 return giveUp();
             }
-            if (isObject) {
-                noteKey(at, valueFrom, depth);
-            }
+
             at = skipSpace(value(valueFrom, depth + 1));
             more = json[at] == ',';
             at = more ? skipSpace(at + 1) : at;

@@ -6,64 +6,89 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.MalformedException;
+import dev.switchyard.protocol.PieceTable;
+import dev.switchyard.protocol.UsedPieces;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.cloudevents.RestCheck;
 import dev.switchyard.routing.PartitionIngress;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Holds what Java clients send to the rules that the HTTP port applies to data. It stands at the client port, so that
- * events which a node has decoded itself are not parsed twice.
+ * Holds what Java clients send to the rules that the HTTP port applies to data, and packs it as that port does. It stands at the
+ * client port, so that events which a node has decoded itself are not parsed twice. Any thread may call it.
  */
 final class ClientCheck {
-    private ClientCheck() {}
+    /** Routers send no longer runs. With its pieces, one might pass {@link EventFormat#MAX_RUN_BYTES}. */
+    private static final int MOST_PACKED_BYTES = 256 << 10;
+
+    private static final ThreadLocal<RestCheck> CHECKS = ThreadLocal.withInitial(RestCheck::new);
+    private static final ThreadLocal<Encoder> RUNS = ThreadLocal.withInitial(Encoder::new);
+
+    private final GatewayPieces pieces = new GatewayPieces();
+    private final RequestArrays arrays = new RequestArrays(Runtime.getRuntime().maxMemory() / 256);
 
     /** Has the run judged, with a stand-in that no partition accepts in the place of each event that fails. */
-    static CompletableFuture<Verdicts> submit(PartitionIngress ingress, int partition, Bytes events) {
-        Map<Integer, String> problems;
+    CompletableFuture<Verdicts> submit(PartitionIngress ingress, int partition, Bytes events) {
+        Map<Integer, String> problems = new HashMap<>();
+        Bytes checked;
         try {
-            problems = problems(events);
+            if (!hasAnyRest(events)) {
+                return ingress.submit(partition, events);
+            }
+            checked = check(events, problems);
         } catch (MalformedException e) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.MALFORMED));
         }
-        if (problems.isEmpty()) {
-            return ingress.submit(partition, events);
-        }
-        return ingress.submit(partition, withStandIns(events, problems.keySet()))
-                .thenApply(verdicts -> {
-                    problems.putAll(verdicts.details());
-                    return new Verdicts(verdicts.outcome(), verdicts.loggedAtS(), verdicts.codes(), problems);
-                });
+        return ingress.submit(partition, checked).thenApply(verdicts -> {
+            if (verdicts.outcome() == Verdicts.Outcome.JUDGED) {
+                arrays.give(checked.array());
+            }
+            problems.putAll(verdicts.details());
+            return new Verdicts(verdicts.outcome(), verdicts.loggedAtS(), verdicts.codes(), problems);
+        });
     }
 
-    private static Map<Integer, String> problems(Bytes events) {
-        Map<Integer, String> problems = new HashMap<>();
-        RestCheck check = new RestCheck();
+    private static boolean hasAnyRest(Bytes events) {
+        for (EventReader event = new EventReader(events); event.next(); ) {
+            if (event.restLength() > 0 || event.hasPackedRest()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Bytes check(Bytes events, Map<Integer, String> problems) {
+        PieceTable table = pieces.current();
+        if (!CHECKS.get().pieces().equals(table)) {
+            CHECKS.set(new RestCheck(table));
+        }
+        RestCheck check = CHECKS.get();
+        UsedPieces used = new UsedPieces(table);
+        Encoder run = RUNS.get();
+        run.truncate(0);
         EventReader event = new EventReader(events);
         for (int index = 0; event.next(); index++) {
+            int start = run.size();
             String problem = check.problem(event);
             if (problem != null) {
                 problems.put(index, problem);
+                appendStandIn(run);
+            } else if (events.length() > MOST_PACKED_BYTES) {
+                run.putRaw(event.plain());
+            } else {
+                check.append(event, run);
+                used.note(run.array(), start, run.size());
             }
         }
-        return problems;
+        byte[] own = arrays.take(run.putRaw(used.ending()).size());
+        System.arraycopy(run.array(), 0, own, 0, run.size());
+        return new Bytes(own, 0, run.size());
     }
 
     /** An event without names is invalid, so the partition's verdicts and counters keep their places. */
-    private static Bytes withStandIns(Bytes events, Set<Integer> failed) {
-        Encoder run = new Encoder(events.length());
-        EventReader event = new EventReader(events);
-        for (int index = 0; event.next(); index++) {
-            if (failed.contains(index)) {
-                EventFormat.write(
-                        run, 0, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, Bytes.utf8("-"), new Amount(), Bytes.EMPTY);
-            } else {
-                run.putRaw(event.array(), event.offset(), event.length());
-            }
-        }
-        return run.bytes();
+    private static void appendStandIn(Encoder run) {
+        EventFormat.write(run, 0, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, Bytes.utf8("-"), new Amount(), Bytes.EMPTY);
     }
 }

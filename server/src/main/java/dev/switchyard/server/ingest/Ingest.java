@@ -98,15 +98,16 @@ public final class Ingest implements AutoCloseable {
         this.refusals = refusals;
 
         submissions = new Submissions(settings.partitions(), loop, gauge::isStrained);
+        ClientCheck clientCheck = new ClientCheck();
         local = refusals.around(ingress);
         fromClients = new ClientTurns(
                 turnstile,
-                refusals.around((partition, events) -> ClientCheck.submit(ingress, partition, events)),
+                refusals.around((partition, events) -> clientCheck.submit(ingress, partition, events)),
                 routing);
         localBackfill = refusals.aroundBackfill(backfill);
         backfillFromClients = new ClientTurns(
                 turnstile,
-                refusals.aroundBackfill((partition, events) -> ClientCheck.submit(backfill, partition, events)),
+                refusals.aroundBackfill((partition, events) -> clientCheck.submit(backfill, partition, events)),
                 routing);
         String self = config.self().peerAddress();
         RoutingPolicy policy = RoutingPolicy.forGateway(

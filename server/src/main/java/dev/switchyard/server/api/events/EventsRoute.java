@@ -13,6 +13,7 @@ import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ingest.Gateway;
+import dev.switchyard.server.ingest.GatewayPieces;
 import dev.switchyard.server.ingest.InvalidEvents;
 import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.server.overload.Turnstile;

@@ -1,11 +1,11 @@
-package dev.switchyard.server.api.events;
+package dev.switchyard.server.ingest;
 
 import dev.switchyard.protocol.PieceTable;
 import java.security.SecureRandom;
 import java.util.concurrent.TimeUnit;
 
 /** The table with which a node's threads pack rests. It is replaced now and then, since a table never forgets a key or a word. */
-final class GatewayPieces {
+public final class GatewayPieces {
     private static final long LIFE_NS = TimeUnit.SECONDS.toNanos(30);
 
     /** Leaders tell tables apart by their ids alone, so those must differ on cloned machines too. */
@@ -15,7 +15,7 @@ final class GatewayPieces {
     private volatile long sinceNs = System.nanoTime();
 
     /** Threads that race here only make a table that is soon dropped. */
-    PieceTable current() {
+    public PieceTable current() {
         long nowNs = System.nanoTime();
         if (nowNs - sinceNs > LIFE_NS) {
             sinceNs = nowNs;
