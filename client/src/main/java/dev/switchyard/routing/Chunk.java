@@ -3,7 +3,7 @@ package dev.switchyard.routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Partitioner;
-import dev.switchyard.protocol.UsedPieces;
+import dev.switchyard.protocol.PieceTable;
 import dev.switchyard.protocol.Verdict;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +36,7 @@ final class Chunk {
     private int count;
 
     /** Null unless some rests may be packed. */
-    private @Nullable UsedPieces used;
+    private @Nullable PieceTable pieces;
 
     private @Nullable Bytes run;
 
@@ -53,20 +53,17 @@ final class Chunk {
     void add(Split split, int from, int to) {
         int at = append(split.delivery, from, to - from, split.offsets[to] - split.offsets[from]);
         split.copy(from, to, array, at);
-        if (split.pieces != null) {
-            used = used == null ? new UsedPieces(split.pieces) : used;
-            split.notePieces(from, to, used);
-        }
+        pieces = split.pieces == null ? pieces : split.pieces;
     }
 
     /** A run has the pieces of one table. */
     boolean canTake(Split split) {
-        return used == null || split.pieces == null || used.isOf(split.pieces);
+        return pieces == null || split.pieces == null || pieces.equals(split.pieces);
     }
 
     private Chunk emptyPart() {
         Chunk part = new Chunk(sequence, createdMs, new byte[0]);
-        part.used = used;
+        part.pieces = pieces;
         return part;
     }
 
@@ -99,7 +96,7 @@ final class Chunk {
     /** What is sent. It takes no more events after this. */
     Bytes run() {
         if (run == null) {
-            Bytes ending = used == null ? Bytes.EMPTY : used.ending();
+            Bytes ending = pieces == null ? Bytes.EMPTY : pieces.ending(bytes());
             int length = size + ending.length();
             array = length <= array.length ? array : Arrays.copyOf(array, length + ending.length());
             System.arraycopy(ending.array(), 0, array, size, ending.length());

@@ -5,7 +5,6 @@ import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.PieceTable;
-import dev.switchyard.protocol.UsedPieces;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -60,12 +59,6 @@ final class Split {
                 System.arraycopy(array, sources[first], into, offsets[first] + shift, offsets[slot] - offsets[first]);
                 first = slot;
             }
-        }
-    }
-
-    void notePieces(int from, int to, UsedPieces used) {
-        for (int slot = from; slot < to; slot++) {
-            used.note(array, sources[slot], sources[slot] + offsets[slot + 1] - offsets[slot]);
         }
     }
 

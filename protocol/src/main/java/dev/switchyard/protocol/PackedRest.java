@@ -26,6 +26,15 @@ public final class PackedRest {
         return (int) INT.get(array, at);
     }
 
+    public static boolean hasValueAt(byte[] array, int at, int restEnd) {
+        return at < restEnd && headAt(array, at) != 0;
+    }
+
+    /** From one value's head to the next. */
+    public static int next(byte[] array, int at) {
+        return at + HEAD_BYTES + length(headAt(array, at));
+    }
+
     public static void putHead(byte[] out, int at, int piece, int length) {
         INT.set(out, at, piece | length << Character.SIZE);
     }

@@ -79,9 +79,16 @@ public class Piece {
         if (fixedBytes >= 0) {
             return from + fixedBytes;
         }
-        Decoder in = open(stored, from);
-        long number = in.getVarint();
-        return in.position() + (kind == DECIMAL ? 0 : (int) number);
+        if (kind != DECIMAL) {
+            return stored[from] >= 0
+                    ? from + 1 + stored[from]
+                    : open(stored, from).getBytes().end();
+        }
+        int last = from;
+        while (stored[last] < 0) {
+            last++;
+        }
+        return last + 1;
     }
 
     private static Decoder open(byte[] stored, int from) {

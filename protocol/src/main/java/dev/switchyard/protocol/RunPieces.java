@@ -40,10 +40,9 @@ public final class RunPieces {
     public Bytes unpack(byte[] events, int from, int length) {
         Encoder out = new Encoder(2 * length + 128);
         int unclosed = 0;
-        for (int at = from; at < from + length && PackedRest.headAt(events, at) != 0; ) {
-            int head = PackedRest.headAt(events, at);
-            unclosed += piece(PackedRest.piece(head)).appendText(events, at + PackedRest.HEAD_BYTES, out);
-            at += PackedRest.HEAD_BYTES + PackedRest.length(head);
+        for (int at = from; PackedRest.hasValueAt(events, at, from + length); at = PackedRest.next(events, at)) {
+            Piece piece = piece(PackedRest.piece(PackedRest.headAt(events, at)));
+            unclosed += piece.appendText(events, at + PackedRest.HEAD_BYTES, out);
         }
         return out.putUtf8("}".repeat(unclosed)).bytes();
     }

@@ -41,7 +41,8 @@ final class HeldTenants {
 
     /** For a valid event. */
     boolean holds(ScannedRun run, int event) {
-        return buckets.get(run.bucket(event))
+        return !tenants.isEmpty()
+                && buckets.get(run.bucket(event))
                 && tenants.contains(run.reread(event).tenant());
     }
 }

@@ -14,7 +14,6 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.PieceTable;
 import dev.switchyard.protocol.Settings;
-import dev.switchyard.protocol.UsedPieces;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
@@ -44,6 +43,13 @@ class PackedRunTest {
                         random.nextInt(9),
                         random.nextInt(),
                         "long ".repeat(random.nextInt(50)));
+
+        assertThat(history(true, 7, data)).isEqualTo(history(false, 7, data));
+    }
+
+    @Test
+    void theyAreTheSameWhereRunsCarryAllOfASmallTable() {
+        Function<Random, String> data = random -> "'k%d':%d".formatted(random.nextInt(3), random.nextInt());
 
         assertThat(history(true, 7, data)).isEqualTo(history(false, 7, data));
     }
@@ -116,7 +122,7 @@ class PackedRunTest {
     private static Bytes decode(String body, @Nullable PieceTable gateway) {
         Bytes run = CloudEvents.decodeJson(Bytes.utf8(body), 1000, new Encoder(), gateway)
                 .run();
-        return gateway == null ? run : UsedPieces.ended(run, gateway);
+        return gateway == null ? run : gateway.ended(run);
     }
 
     private static String event(Random random, String data) {

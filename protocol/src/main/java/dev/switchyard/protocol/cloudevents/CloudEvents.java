@@ -40,7 +40,7 @@ public final class CloudEvents {
     /**
      * The same, into a buffer that is emptied first. The result is valid until that is next used.
      *
-     * @param pieces given if rests may be packed. The run then lacks its {@link dev.switchyard.protocol.UsedPieces#ending}.
+     * @param pieces given if rests may be packed. The run then lacks its {@link PieceTable#ending}.
      */
     public static DecodedEvents decodeJson(Bytes body, int maxEvents, Encoder run, @Nullable PieceTable pieces) {
         return new BatchReader(body, maxEvents, run, pieces).readJson();
@@ -58,7 +58,7 @@ public final class CloudEvents {
     /**
      * The same, into a buffer that is emptied first. The result is valid until that is next used.
      *
-     * @param pieces given if rests may be packed. The run then lacks its {@link dev.switchyard.protocol.UsedPieces#ending}.
+     * @param pieces given if rests may be packed. The run then lacks its {@link PieceTable#ending}.
      */
     public static DecodedEvents decodeLines(Bytes body, int maxEvents, Encoder run, @Nullable PieceTable pieces) {
         return new BatchReader(body, maxEvents, run, pieces).readLines();

@@ -270,6 +270,9 @@ final class EventScanner extends ValueScanner {
         if (BASE64_KEY.isAt(json, at)) {
             return nullEnd(valueOf(Attribute.DATA_BASE64.bit(), at + BASE64_KEY.length));
         }
+        if (packing) {
+            return packedExtension(at);
+        }
         hasEscapedKey = false;
         int from = key(at, 0);
         if (hasEscapedKey || keyMayBeData()) { // It may be an attribute after all.
@@ -278,12 +281,22 @@ final class EventScanner extends ValueScanner {
         return json[from] == 'n' ? literal(from) : keep(at, from, ATTRIBUTE_DEPTH, event.attributes);
     }
 
+    private int packedExtension(int at) {
+        Field field = packer.attributeAt(at);
+        if (field == null || field.isInterpreted) {
+            return giveUp();
+        }
+        int from = colon(at + field.keyBytes);
+        return json[from] == 'n' ? literal(from) : packer.pack(field, from);
+    }
+
     private int keep(int member, int from, int depth, KeptMembers kept) {
         if (from >= limit) {
             return giveUp();
         }
         if (packing) {
-            return packer.attribute(member);
+            Field field = packer.attributeAt(member);
+            return field == null ? giveUp() : packer.pack(field, from);
         }
         int end = value(from, depth);
         kept.add(member, end);
@@ -347,13 +360,13 @@ final class EventScanner extends ValueScanner {
 
     private int packedData(int from) {
         RestPacker rest = packer;
-        Field field = rest.data;
+
         Field amount = null;
         int amountFrom = 0;
         rest.enterObject();
         int at = skipSpace(from + 1);
         for (boolean more = json[at] != '}'; more; ) {
-            field = rest.fieldAt(at, rest.data, field);
+            Field field = rest.fieldAt(at, rest.data);
             if (field == null || field.role == Field.Role.UNUSUAL) {
                 return giveUp();
             }

@@ -41,11 +41,6 @@ final class Field {
     /** Whether more rules than those of JSON bear on it in a rest. */
     final boolean isInterpreted;
 
-    /** Guesses: the member that follows it, and its own first member. */
-    Field next = this;
-
-    Field firstMember = this;
-
     /** The first lead that its values had, as {@link RestPacker} codes them, and their packer. Most fields have only one. */
     private int firstLead = -1;
 
@@ -90,10 +85,6 @@ final class Field {
         boolean hasRule =
                 Stream.of("value", "data", "data_base64", "specversion").anyMatch(name::equalsIgnoreCase);
         return name.equals("value") ? Role.AMOUNT : hasRule ? Role.UNUSUAL : Role.ORDINARY;
-    }
-
-    boolean isMemberOf(Field object) {
-        return parent == object && this != object;
     }
 
     /** Whether its key starts here. The array has two words from there on. */

@@ -22,9 +22,6 @@ public final class RestPacker extends ValueScanner {
 
     private static final int MAX_LEADS = 2048;
 
-    /** Storing a reference costs a write barrier, and where fields come in any order it gains nothing. A prime. */
-    private static final int MISSES_PER_CHANGE = 31;
-
     /** For a value's head and length, and for copies of whole words. */
     private static final int SPARE_BYTES = 16 + Words.COPY_SLACK;
 
@@ -38,7 +35,6 @@ public final class RestPacker extends ValueScanner {
     private final Fields fields = new Fields();
     final Field data = fields.add(fields.root, Bytes.utf8("\"data\""));
     private int leads;
-    private int misses;
 
     // Of the rest that is being packed.
     private long serial;
@@ -88,35 +84,21 @@ public final class RestPacker extends ValueScanner {
         return leastEnd + PackedRest.HEAD_BYTES;
     }
 
-    /** Packs one member of the rest itself. */
-    int attribute(int at) {
-        Field field = fieldAt(at, fields.root, fields.root);
-        return field == null ? giveUp() : pack(field, colon(at + field.keyBytes));
-    }
-
-    /**
-     * Null if no plain key starts here, or its object has had it already.
-     *
-     * @param last the member before it, or the object itself
-     */
+    /** Null if no plain key of an attribute starts here, or the event has had it already. */
     @Nullable
-    Field fieldAt(int at, Field object, Field last) {
-        Field guess = last == object ? object.firstMember : last.next;
-        Field field = guess.isMemberOf(object) && guess.isAt(json, at, limit) ? guess : lookUp(at, object, last);
-        return field != null && at < limit && field.occursFirstIn(serial) ? field : null;
+    Field attributeAt(int at) {
+        return fieldAt(at, fields.root);
     }
 
-    private @Nullable Field lookUp(int at, Field object, Field last) {
-        int end = json[at] == '"' ? string(at) : giveUp();
-        Field field = end < limit ? fields.find(object, json, at, end - at) : null;
-        if (field != null && ++misses % MISSES_PER_CHANGE == 0) {
-            if (last == object) {
-                object.firstMember = field;
-            } else {
-                last.next = field;
-            }
+    /** Likewise for a member of any object. */
+    @Nullable
+    Field fieldAt(int at, Field object) {
+        Field field = fields.guess(object, json, at);
+        if (field == null || field.parent != object || !field.isAt(json, at, limit)) {
+            int end = json[at] == '"' ? string(at) : giveUp();
+            field = end < limit ? fields.find(object, json, at, end - at) : null;
         }
-        return field;
+        return field != null && at < limit && field.occursFirstIn(serial) ? field : null;
     }
 
     /** From a member's value to its end. */
@@ -135,10 +117,10 @@ public final class RestPacker extends ValueScanner {
     }
 
     private int members(Field object, int from) {
-        Field field = object;
+
         int at = from;
         for (boolean more = true; more; ) {
-            field = fieldAt(at, object, field);
+            Field field = fieldAt(at, object);
             if (field == null) {
                 return giveUp();
             }
@@ -186,7 +168,8 @@ public final class RestPacker extends ValueScanner {
     }
 
     private @Nullable ValuePacker newPacker(Field field) {
-        if (leads == MAX_LEADS) {
+        if (leads == MAX_LEADS || fields.isFull()) {
+            pieces.markCrowded();
             return null;
         }
         leads++;

@@ -23,7 +23,13 @@ final class ValuePacker {
     /** Values as short as this are seldom unique. */
     private static final int SHORT_WORD_BYTES = "false".length();
 
-    private static final int SIGHTING_BITS = 4096;
+    /** A table that misses more often is large, and its words travel with every run. */
+    private static final int HITS_PER_MISS = 8;
+
+    /** A word is missed twice before it is known. */
+    private static final int FULL_CREDIT = 2 * MAX_WORDS * HITS_PER_MISS;
+
+    private static final int SIGHTING_BITS = 16_384;
     private static final int MAX_PATTERNS = 8;
     private static final int MAX_GUESSES = 32;
     private static final int MAX_PREFIX_BYTES = 128;
@@ -39,8 +45,8 @@ final class ValuePacker {
     /** A value becomes a word when it is met again, so that unique ones take none of the short numbers. */
     private final BitSet sighted = new BitSet();
 
-    /** Once misses outnumber hits by so many, values are no longer looked up. */
-    private int wordCredit = 2 * MAX_WORDS;
+    /** Once this is used up, values are no longer looked up. */
+    private int wordCredit = FULL_CREDIT;
 
     private final HexPattern[] patterns = new HexPattern[MAX_PATTERNS];
     private final int[] patternPieces = new int[MAX_PATTERNS];
@@ -88,12 +94,12 @@ final class ValuePacker {
         if (known == TextTable.ABSENT) {
             return noteMissedWord(json, from, length);
         }
-        wordCredit = Math.min(2 * MAX_WORDS, wordCredit + 1);
+        wordCredit = Math.min(FULL_CREDIT, wordCredit + 1);
         return known;
     }
 
     private int noteMissedWord(byte[] json, int from, int length) {
-        wordCredit--;
+        wordCredit -= HITS_PER_MISS;
         int bit = words.hashOfMissed() % SIGHTING_BITS;
         int piece = (length <= SHORT_WORD_BYTES || sighted.get(bit)) && words.size() < MAX_WORDS
                 ? pieces.number(Piece.WORD, lead, new Bytes(json, from, length))

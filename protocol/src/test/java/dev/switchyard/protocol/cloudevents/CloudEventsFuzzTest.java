@@ -16,7 +16,6 @@ import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.PieceTable;
-import dev.switchyard.protocol.UsedPieces;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
@@ -125,7 +124,7 @@ class CloudEventsFuzzTest {
             pieces = round % 2000 == 0 ? new PieceTable(1) : pieces;
             byte[] event = damage(event(), random.nextInt(3));
             DecodedEvents decoded = CloudEvents.decodeLines(Bytes.of(event), 100, new Encoder(), pieces);
-            EventReader sent = new EventReader(UsedPieces.ended(decoded.run(), pieces));
+            EventReader sent = new EventReader(pieces.ended(decoded.run()));
             if (decoded.count() == 1 && sent.next() && sent.hasPackedRest()) {
                 packed++;
                 assertThat(readings(new DecodedEvents(sent.plain(), 1, decoded.problems(), List.of())))

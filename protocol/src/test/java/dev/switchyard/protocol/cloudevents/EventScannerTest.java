@@ -12,7 +12,6 @@ import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.PieceTable;
-import dev.switchyard.protocol.UsedPieces;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -99,11 +98,19 @@ class EventScannerTest {
         odd = true;
         RestCheck check = new RestCheck();
         for (int round = 0; round < ROUNDS; round++) {
+            check = round % 500 == 0 ? new RestCheck() : check;
             String text = object(List.of(member("e", value(1)), member("data", object(members(1)))));
             Bytes rest = Bytes.of(round % 3 == 0 ? damaged(text) : text.getBytes(UTF_8));
             EventReader sent = only(withRest(sample(round % 2 == 0 ? "{}" : "5"), rest));
             assertThat(check.problem(sent)).as(text).isEqualTo(parsersProblem(sent));
+            if (parsersProblem(sent) == null) {
+                Encoder run = new Encoder(0);
+                check.append(sent, run);
+                packed += only(run.bytes()).hasPackedRest() ? 1 : 0;
+                assertSameButForSpace(unpacked(check.pieces().ended(run.bytes())), sent, text);
+            }
         }
+        assertThat(packed).isGreaterThan(ROUNDS / 8);
     }
 
     @Test
@@ -182,7 +189,7 @@ class EventScannerTest {
         EventReader read = only(scanned.bytes());
         if (table != null && read.hasPackedRest()) {
             packed++;
-            read = unpacked(UsedPieces.ended(scanned.bytes(), table));
+            read = unpacked(table.ended(scanned.bytes()));
             assertSameButForSpace(read, only(parsed.bytes()), text);
         } else {
             assertThat(scanned.bytes().copy()).as(text).isEqualTo(parsed.bytes().copy());

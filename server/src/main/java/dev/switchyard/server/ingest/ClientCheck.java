@@ -7,7 +7,6 @@ import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.PieceTable;
-import dev.switchyard.protocol.UsedPieces;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.cloudevents.RestCheck;
 import dev.switchyard.routing.PartitionIngress;
@@ -65,12 +64,12 @@ final class ClientCheck {
             CHECKS.set(new RestCheck(table));
         }
         RestCheck check = CHECKS.get();
-        UsedPieces used = new UsedPieces(table);
+
         Encoder run = RUNS.get();
         run.truncate(0);
         EventReader event = new EventReader(events);
         for (int index = 0; event.next(); index++) {
-            int start = run.size();
+
             String problem = check.problem(event);
             if (problem != null) {
                 problems.put(index, problem);
@@ -79,10 +78,9 @@ final class ClientCheck {
                 run.putRaw(event.plain());
             } else {
                 check.append(event, run);
-                used.note(run.array(), start, run.size());
             }
         }
-        byte[] own = arrays.take(run.putRaw(used.ending()).size());
+        byte[] own = arrays.take(run.putRaw(table.ending(run.bytes())).size());
         System.arraycopy(run.array(), 0, own, 0, run.size());
         return new Bytes(own, 0, run.size());
     }
