@@ -4,7 +4,6 @@ Found at 80521c7c by testers, all models, on real processes. None has a committe
 
 | What happens | Cause, and a lead |
 | --- | --- |
-| The console caches a quiet tenant's last usage. | `lastUsage` in `records.js`. |
 | HTTP gives no reply after TLS's `close_notify`. A resend is safe. | |
 
 ## After revisions and the new late list

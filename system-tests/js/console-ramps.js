@@ -22,6 +22,12 @@ async function lookUp(tenant) {
   await sees("#usage", `Tenant “${tenant}”`);
 }
 
+async function finalByVersion(time) {
+  const path = `/v1/windows/2s/${new Date(time - (time % 2000)).toISOString()}`;
+  await call(`${path}?wait=60s`);
+  return call(`${path}/by-version`);
+}
+
 async function whileSending(action) {
   let sending = true;
   const traffic = (async () => {
@@ -48,6 +54,8 @@ test("the difference that ends a ramp is shown under each version's name", () =>
   const time = new Date();
   await send(TENANTS, "storage", 1, time);
   await send(["culprit"], "egress", 7, time);
+  const { versions } = await finalByVersion(time);
+  assert.deepEqual(versions.map(({ version, sums }) => [version, Object.keys(sums)]), [["v2", ["egress", "storage"]]]);
   await sees("#ramp", "Rolled back");
   await sleep(3000);
   await sees("#differences", "culprit");
@@ -68,6 +76,24 @@ test("allowed differences in a later window do not hide it", () => withReply("/v
 test("every listed difference is shown", async () => {
   for (const tenant of TENANTS) await sees("#differences", tenant);
   assert.equal(await page.locator("main img").count(), 0, "a tenant's name became markup");
+});
+
+const charted = (id, values) => page.locator(`#${id}`).and(page.getByRole("img", { name: values })).waitFor();
+
+test("charts show each version's totals, the rate and the acks", () => whileSending(async () => {
+  await page.selectOption("#total-meter", "storage");
+  await charted("total-chart", /v1: [1-9]\d{9}/);
+  await charted("rate-chart", /v1: [1-9]/);
+  await charted("ack-chart", /99% within: [1-9]/);
+}));
+
+test("a tenant's day and month are added up, and its windows are charted", async () => {
+  await send(["twice", "twice"], "calls", 2121);
+  await lookUp("twice");
+  await page.locator("#period-totals", { hasText: /Today.*4,242.*This month.*4,242/ }).waitFor({ timeout: 60_000 });
+  await charted("usage-chart", /: 4242$/);
+  await page.getByLabel("Tenant").fill("another");
+  assert.ok(await page.locator("#periods").isHidden(), "one tenant's usage stands under another's name");
 });
 
 test("a tenant that has gone quiet does not look like a typo", async () => {

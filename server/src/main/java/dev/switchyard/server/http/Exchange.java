@@ -26,6 +26,7 @@ final class Exchange {
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
     private static final long MAX_DISCARDED_BYTES = 128L * 1024 * 1024;
 
+    final long beganNs = System.nanoTime();
     private final HttpRequest head;
     private final RouteTable router;
     private RouteTable.@Nullable Match match;

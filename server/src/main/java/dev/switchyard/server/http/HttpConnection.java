@@ -212,6 +212,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         boolean keepAlive = !dismissed && !exchange.isHopeless() && HttpUtil.isKeepAlive(exchange.head());
         ReplyWriter writer = new ReplyWriter(context, exchange, response, replies, () -> allow(limits.stall()));
         metrics.countRequest(exchange.routePath(), writer.status());
+        if (exchange.sendsEvents() && writer.status() == 200) {
+            metrics.observeAck(System.nanoTime() - exchange.beganNs);
+        }
         writer.write(keepAlive, () -> next(context));
     }
 

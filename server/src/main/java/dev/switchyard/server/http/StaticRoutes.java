@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The console's files and the OpenAPI document. They hold nothing of the cluster, so they need no token. */
 public final class StaticRoutes {
@@ -29,6 +30,9 @@ public final class StaticRoutes {
             "console/logo.svg",
             "console/console.css",
             "console/main.js",
+            "console/chart.js",
+            "console/trends.js",
+            "console/periods.js",
             "console/api.js",
             "console/dom.js",
             "console/ramp.js",
@@ -37,11 +41,14 @@ public final class StaticRoutes {
             "console/events.js",
             "console/records.js");
 
+    private static final String CHART_JS = "/META-INF/resources/webjars/chart.js/4.5.1/dist/chart.umd.js";
+
     private StaticRoutes() {}
 
     public static List<Route> routes() {
-        return FILES.stream()
-                .map(file -> route(file.equals("console/index.html") ? "/" : "/" + file, file))
+        Stream<Route> own =
+                FILES.stream().map(file -> route(file.equals("console/index.html") ? "/" : "/" + file, file));
+        return Stream.concat(own, Stream.of(route("/console/chart.umd.js", CHART_JS)))
                 .toList();
     }
 

@@ -49,6 +49,13 @@ public final class NodeMetrics {
             .classicUpperBounds(0.1, 0.25, 0.5, 1, 2, 5, 15, 60, 300)
             .withoutExemplars()
             .register(registry);
+    private final Histogram acks = Histogram.builder()
+            .name("switchyard_ack_seconds")
+            .help("From the head of an HTTP request with events until its 200.")
+            .classicOnly()
+            .classicUpperBounds(0.005, 0.01, 0.015, 0.02, 0.03, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
+            .withoutExemplars()
+            .register(registry);
 
     public NodeMetrics() {
         // A series that starts at its first increase shows no rate for that increase.
@@ -103,6 +110,10 @@ public final class NodeMetrics {
             throw new UncheckedIOException(e);
         }
         return Bytes.of(text.toByteArray());
+    }
+
+    public void observeAck(long nanos) {
+        acks.observe(nanos / 1e9);
     }
 
     void observeTimeToFinal(double seconds) {

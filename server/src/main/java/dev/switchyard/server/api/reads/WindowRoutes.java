@@ -48,7 +48,11 @@ public final class WindowRoutes {
     public List<Route> routes() {
         return List.of(
                 Route.get(PATH, Access.READ, this::totals).withQuery("tenant", "wait", "buckets", "incomplete"),
-                Route.get(PATH + "/owners", Access.READ, this::owners));
+                Route.get(PATH + "/owners", Access.READ, this::owners),
+                Route.get(
+                        PATH + "/by-version",
+                        Access.READ_ALL,
+                        request -> reads.answer(request, new ByVersionQuery(request.window(settings)))));
     }
 
     private CompletableFuture<Response> totals(Request request) {

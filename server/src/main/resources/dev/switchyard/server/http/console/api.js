@@ -17,23 +17,24 @@ export function takeTokenFromAddress() {
   }
 }
 
-export const get = (path, reviver) => call(path, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) }, reviver);
+export const getText = (path) => call(path, { signal: AbortSignal.timeout(READ_TIMEOUT_MS) });
+export const get = async (path, reviver) => JSON.parse(await getText(path), reviver);
 
 /** With the revision, a command that the network holds up cannot land after a later one. */
 export async function command(name, fields) {
   const { revision } = await get("v1/status?partial=true");
   const body = JSON.stringify({ command: name, ...fields });
-  return call(`v1/commands?revision=${revision}`, { method: "POST", body, signal: AbortSignal.timeout(COMMAND_TIMEOUT_MS) });
+  return JSON.parse(await call(`v1/commands?revision=${revision}`, { method: "POST", body, signal: AbortSignal.timeout(COMMAND_TIMEOUT_MS) }));
 }
 
 /** An error has the HTTP `status` if the node answered. */
-async function call(path, options, reviver) {
+async function call(path, options) {
   if (!/^[!-~]+$/.test(sessionStorage.getItem(KEY))) {
     throw Object.assign(new Error("A token has no spaces, curly quotes or accents."), { status: 401 });
   }
   const headers = { Authorization: `Bearer ${sessionStorage.getItem(KEY)}`, "Content-Type": "application/json" };
   const response = await fetch(path, { ...options, headers });
-  const body = JSON.parse(await response.text(), reviver);
-  if (!response.ok) throw Object.assign(new Error(body.detail), { status: response.status });
+  const body = await response.text();
+  if (!response.ok) throw Object.assign(new Error(JSON.parse(body).detail), { status: response.status });
   return body;
 }

@@ -4,8 +4,10 @@ import { forgetToken, get, hasToken, setToken, takeTokenFromAddress } from "./ap
 import { byId, note, pill, show } from "./dom.js";
 import { forgetEvents, listEvents } from "./events.js";
 import { alertBox, alertsOf, showNodes, showSummary, showVersions } from "./health.js";
+import { forgetPeriods, showPeriods } from "./periods.js";
 import { listenToButtons, showRamp } from "./ramp.js";
 import { chooseTenant, lookUp, showDifferences, showTrail, showWindowSizes } from "./records.js";
+import { showAcks, showTotals } from "./trends.js";
 import { showWindows } from "./windows.js";
 
 const REFRESH_MS = 1000;
@@ -51,13 +53,27 @@ async function readStatus() {
   if (status.nodes) showNodes(status);
   else show("nodes", note("This token may not see the nodes."));
   once("windows", readWindows);
-  once("usage", () => lookUp(status));
+  once("usage", readUsage);
   once("trail", readTrailAndDifferences);
+  byId("trends").hidden = !status.nodes;
+  drawIfAllowed("acks", () => showAcks(status));
+}
+
+/** A chart that cannot be read stays as it was, with its times. The alerts say why. */
+function drawIfAllowed(part, draw) {
+  if (status.nodes) once(part, draw).catch(console.warn);
+}
+
+async function readUsage() {
+  const tenant = await lookUp(status);
+  if (tenant) once("periods", () => showPeriods(status, tenant));
 }
 
 async function readWindows() {
   try {
-    showWindows(status, await get("v1/ledger"));
+    const ledger = await get("v1/ledger");
+    showWindows(status, ledger);
+    drawIfAllowed("totals", () => showTotals(status, ledger));
     ledgerAlert = null;
   } catch (error) {
     ledgerAlert = alertBox("warn", "The windows cannot be read", error.message);
@@ -122,6 +138,7 @@ onSubmit("event-search", () => byId("tenant").reportValidity() && listEvents());
 byId("tenant").oninput = () => {
   chooseTenant(null);
   forgetEvents();
+  forgetPeriods();
 };
 byId("size").onchange = () => byId("lookup").requestSubmit();
 byId("older").onclick = () => {

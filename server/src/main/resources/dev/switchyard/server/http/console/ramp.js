@@ -58,9 +58,10 @@ function steps(ramp, now) {
   const reached = ramp.steps.filter((step) => step.done).length;
   const when = (step) => {
     if (step.done) return step.at ? `from ${dated(step.at, now)}` : "done";
-    return step.at && isPlanRunning(ramp) ? `due ${dated(step.at, now)}` : "not reached";
+    return step.at && !isAbandoned(ramp) ? `due ${dated(step.at, now)}` : "not reached";
   };
-  const stops = [["Shadow", "compares totals"], ...ramp.steps.map((step) => [percent(step.percent), when(step)])];
+  const stops = [ramp.phase === "manual" ? [percent(ramp.percent), "now"] : ["Shadow", "compares totals"],
+    ...ramp.steps.map((step) => [percent(step.percent), when(step)])];
   return el(isAbandoned(ramp) ? "ol.steps.abandoned" : "ol.steps", stops.map(([name, detail], index) =>
     el(index < reached ? "li.done" : index === reached ? "li.now" : "li", el("b", name), el("small.muted", detail))));
 }

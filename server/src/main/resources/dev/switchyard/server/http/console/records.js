@@ -6,6 +6,7 @@ import { isAbandoned } from "./ramp.js";
 
 const LOOKUP_WINDOWS = 6;
 const SEARCHED_WINDOWS = 200;
+const SEARCH_EVERY_MS = 15_000;
 const SHOWN_ADJUSTMENTS = 10;
 const ADJUSTMENT_PAGES = 20;
 
@@ -13,7 +14,7 @@ let chosen = null;
 
 /** The first epoch of the last ramp. A plan always begins one, and a step by hand does if the one before has ended. */
 function firstEpoch(trail) {
-  const moves = trail.filter(({ action }) => action.startsWith("ramp_") || action === "rollback");
+  const moves = trail.filter(({ action }) => (action.startsWith("ramp_") && action !== "ramp_schedule") || action === "rollback");
   const hasEnded = (move) => ["ramp_complete", "ramp_stop", "rollback"].includes(move?.action);
   return moves.findLast(({ action }, i) => action === "ramp_start" || (action === "ramp_set" && hasEnded(moves[i - 1])))?.epoch ?? 0;
 }
@@ -78,6 +79,7 @@ export function chooseTenant(name) {
   show("usage");
 }
 
+/** Returns the name that it showed. */
 export async function lookUp(status) {
   const asked = chosen;
   if (!asked) return;
@@ -88,9 +90,10 @@ export async function lookUp(status) {
         newestWindows(status, tenant, sizeS, LOOKUP_WINDOWS),
         adjustmentsOf(tenant, duration(sizeS)),
       ]);
-      // The search is costly, so its result is kept for as long as the tenant stays quiet.
+      // The search is costly, so its result is kept for a while. A late event can outdate it.
+      const isFresh = performance.now() - asked.lastUsage.get(tenant)?.atMs < SEARCH_EVERY_MS;
       if (windows.some(hasUsage)) asked.lastUsage.delete(tenant);
-      else if (!asked.lastUsage.has(tenant)) asked.lastUsage.set(tenant, await lastUsage(status, tenant));
+      else if (!isFresh) asked.lastUsage.set(tenant, { ...(await lastUsage(status, tenant)), atMs: performance.now() });
       return { tenant, windows, adjustments, last: asked.lastUsage.get(tenant) };
     };
     // A name can end in a space, but one that was pasted seldom means to.
@@ -100,6 +103,7 @@ export async function lookUp(status) {
     if (asked !== chosen) return;
     show("usage", note(`Tenant “${found.tenant}”`), found.last && lastUsageParts(status, found.last),
       usageTable(status, found.windows), adjustmentTable(status, found.adjustments));
+    return found.tenant;
   } catch (error) {
     if (asked === chosen) show("usage", el("p.bad", error.message));
   }
@@ -115,7 +119,7 @@ async function newestWindows(status, tenant, sizeS, count) {
 }
 
 /** One window that has expired, or that a restore left incomplete, refuses the whole span. */
-async function readableWindows(status, tenant, sizeS, count) {
+export async function readableWindows(status, tenant, sizeS, count) {
   try {
     return count === 0 ? [] : await newestWindows(status, tenant, sizeS, count);
   } catch (error) {
@@ -179,12 +183,12 @@ function usageRows(status, window) {
     [...(index ? ["", ""] : head), meterOf(row), versionLabel(status, row.owner), grouped(row.count), valueOf(row)]);
 }
 
-function meterOf({ meter, aggregate, dimensions = {}, without_value: without }) {
+export function meterOf({ meter, aggregate, dimensions = {}, without_value: without }) {
   const pairs = Object.entries(dimensions).map(([name, value]) => `${name}=${value}`);
   return described(meter, [aggregate, ...pairs, without && `${grouped(without)} without a value`]);
 }
 
-function valueOf({ aggregate, value, sum }) {
+export function valueOf({ aggregate, value, sum }) {
   const result = aggregate ? value : sum;
   return result === undefined ? el("span.muted", "none") : grouped(result);
 }
