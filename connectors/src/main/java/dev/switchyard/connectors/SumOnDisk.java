@@ -49,12 +49,17 @@ public final class SumOnDisk implements AutoCloseable {
     /** In order, after the last reply. */
     public void fold(Consumer<Row> out) {
         RowFolder rows = new RowFolder(out);
+        forEachStored(rows::add);
+        rows.flush();
+    }
+
+    /** Likewise, with a row for each member of a distinct meter. */
+    public void forEachStored(Consumer<RowReader> out) {
         sorter.pages().forEach(page -> {
             for (RowReader row = new RowReader(page.rows()); row.next(); ) {
-                rows.add(row);
+                out.accept(row);
             }
         });
-        rows.flush();
     }
 
     @Override

@@ -28,6 +28,7 @@ class LayersTest {
             "backfill",
             "control",
             "backup",
+            "level",
             "ledger",
             "feed",
             "archive",

@@ -10,7 +10,9 @@ public enum Aggregate {
     /** The amount of the event with the latest {@code time}. Of several at that time, the largest. */
     LATEST,
     /** How many different texts were added. */
-    DISTINCT;
+    DISTINCT,
+    /** Each key's level times the seconds for which it held, added up. A level outlasts the window of its event. */
+    LEVEL;
 
     /** As definitions and replies spell it. */
     @Override

@@ -1,6 +1,7 @@
 package dev.switchyard.job;
 
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Turns one event into additions to its tenant's meters.
@@ -12,6 +13,14 @@ import java.util.Map;
 public interface Job {
     /** Receives the version's {@code --set} values before any event. Throw to refuse the deployment. */
     default void configure(Map<String, String> settings) {}
+
+    /**
+     * The names of the {@linkplain Meter#level levels} that it sets, asked after {@link #configure}. Any other level ends
+     * where this job takes over, since it would not see that one stop.
+     */
+    default Set<String> levels() {
+        return Set.of();
+    }
 
     /** Adds nothing to filter the event out. Neither argument may be used after the call returns. */
     void process(Event event, Meters meters);

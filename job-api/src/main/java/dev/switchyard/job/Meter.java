@@ -53,6 +53,11 @@ public final class Meter {
         return of(name, Aggregate.DISTINCT);
     }
 
+    /** The job must name it in {@link Job#levels}. */
+    public static Meter level(String name) {
+        return of(name, Aggregate.LEVEL);
+    }
+
     /**
      * A copy with one more dimension. The value may be anything from {@link Event#data}: a string, number or boolean
      * becomes text, and null, a list or a map leaves the dimension out. Text of over 1,024 bytes is cut short and ends in

@@ -1,6 +1,7 @@
 package dev.switchyard.job;
 
 import java.math.BigDecimal;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Event#value} of an event that has none.
  */
 public interface Meters {
-    /** How many different rows, or members of distinct meters, one event may add to. */
+    /** How many different rows, members of distinct meters or keys of levels one event may add to. */
     int MAX_ROWS_PER_EVENT = 1000;
 
     /** Adds the event's own value to its own meter, without decoding either. */
@@ -27,7 +28,7 @@ public interface Meters {
         add(meter, BigDecimal.valueOf(amount));
     }
 
-    /** Adds an amount to any meter but a distinct one. */
+    /** Adds an amount to any meter but a distinct one or a level. */
     void add(Meter meter, @Nullable BigDecimal amount);
 
     default void add(Meter meter, long amount) {
@@ -36,4 +37,16 @@ public interface Meters {
 
     /** Adds a member to a distinct meter. It becomes text, or counts as missing, as a {@link Meter#by dimension} does. */
     void addDistinct(Meter meter, @Nullable Object member);
+
+    /**
+     * Sets a key's level and dimensions, from the event's time until that key's next event. Zero ends it, and of events at
+     * one time the smallest wins. The key becomes text as a {@link Meter#by dimension} does. With no key or no amount,
+     * no level changes.
+     */
+    default void setLevel(Meter meter, @Nullable Object key, @Nullable BigDecimal amount) {
+        setLevel(meter, key, amount, null);
+    }
+
+    /** @param expires whole seconds after which the level ends if its key has had no other event; null for never */
+    void setLevel(Meter meter, @Nullable Object key, @Nullable BigDecimal amount, @Nullable Duration expires);
 }

@@ -12,6 +12,7 @@ import dev.switchyard.raft.host.RatisHost;
 import dev.switchyard.server.api.HttpApi;
 import dev.switchyard.server.api.reads.AdjustedRowsRoute;
 import dev.switchyard.server.api.reads.AdjustmentsRoute;
+import dev.switchyard.server.api.reads.ReadServices;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.archive.ArchiveReplays;
 import dev.switchyard.server.archive.Archivers;
@@ -59,6 +60,7 @@ import dev.switchyard.server.runtime.NativeLibraries;
 import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.Workers;
+import dev.switchyard.storage.DiskLevelCheckpoints;
 import dev.switchyard.storage.DiskRowFiles;
 import dev.switchyard.transport.ConnectionLimit;
 import dev.switchyard.transport.Network;
@@ -254,7 +256,9 @@ public final class Node implements AutoCloseable {
         clientPort.listen(config.bindHost(), port + 1, connections);
         DiskRowFiles replyFiles = keep(new DiskRowFiles(config.data().resolve("replies"), null, Loop::nowMs));
         watcher.every(1000, replyFiles::sweep);
-        RowReads reads = keep(new RowReads(ledger, replyFiles, budget.account(MemoryBudget.Use.REPLIES)));
+        DiskLevelCheckpoints levels = new DiskLevelCheckpoints(config.data().resolve("levels"));
+        RowReads reads = keep(new RowReads(
+                new ReadServices(ledger, settings, levels, replyFiles, budget.account(MemoryBudget.Use.REPLIES))));
         HttpApi.Services services = new HttpApi.Services(
                 config.self().name(),
                 settings,
@@ -277,7 +281,7 @@ public final class Node implements AutoCloseable {
         routes.addAll(RefusalRoutes.of(ingest.refusals()));
         routes.addAll(new TenantEventsRoute(config.charter(), control, ledger, caller).routes());
         routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes(reads));
-        routes.add(new AdjustedRowsRoute(ledger, settings).route(reads));
+        routes.addAll(new AdjustedRowsRoute(ledger, settings).routes(reads));
         keep(new HttpApi(senders, tls == null ? null : tls.server(), services, routes))
                 .listen(config.bindHost(), port, connections);
         // Last, so that it comes first: meanwhile the node still answers what it has begun.

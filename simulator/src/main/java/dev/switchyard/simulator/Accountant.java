@@ -101,10 +101,10 @@ final class Accountant {
                     wanted.sizeS == null ? simulation.settings.windowsS() : List.of(wanted.sizeS));
             tiles.forEach(tile -> requireSettled(tile, wanted));
 
-            long position = fitThrough(wanted);
+            JsonNode standing = fitStanding(wanted);
             List<Row> rows = wanted.sizeS == null
                     ? Row.merged(tiles.stream()
-                            .map(tile -> rowsOf(tile, wanted, position))
+                            .map(tile -> rowsOf(tile, wanted, standing))
                             .toList())
                     : rowsOf(get(usage(wanted)).json(), wanted.tenant);
 
@@ -125,18 +125,19 @@ final class Accountant {
     }
 
     /** With {@code --allow-incomplete} the command warns of a flaw and goes on, but then promises nothing. */
-    private long fitThrough(Wanted wanted) {
+    private JsonNode fitStanding(Wanted wanted) {
         JsonNode standing = get(about("/v1/invoice-standing", wanted)).json();
         require(!standing.has("awaited") && standing.required("flaws").isEmpty(), standing);
-        return standing.required("position").asLong();
+        return standing;
     }
 
-    private Bytes rowsOf(WindowRun tile, Wanted wanted, long throughPosition) {
+    private Bytes rowsOf(WindowRun tile, Wanted wanted, JsonNode standing) {
         return get(ApiCall.to("/v1/windows/{size}/{start}/adjusted-rows")
                         .with("size", Durations.format(tile.sizeS()))
                         .with("start", Instant.ofEpochSecond(tile.fromS()))
                         .with("windows", tile.count())
-                        .with("through", throughPosition)
+                        .with("through", standing.required("position").asLong())
+                        .with("restatements", standing.path("restatements").asLong(Long.MAX_VALUE))
                         .with("tenant", wanted.tenant)
                         .with("incomplete", wanted.allowIncomplete))
                 .body();

@@ -31,9 +31,10 @@ public final class Simulator {
         if (args.length == 1) {
             Simulation simulation = Simulation.of(first, System.out::println).runAndMove(TROUBLE_MS);
             System.out.printf(
-                    "passed: %d events accepted, %d invoices checked, digest %016x%n",
+                    "passed: %d events accepted, %d invoices checked, %d with levels, digest %016x%n",
                     simulation.referee.events.count(),
                     simulation.referee.invoices.checked(),
+                    simulation.referee.invoices.checkedLevels(),
                     simulation.referee.digest());
             return;
         }

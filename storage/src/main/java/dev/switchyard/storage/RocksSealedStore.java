@@ -246,9 +246,10 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
     @Override
     public @Nullable Bytes header(Window window) {
         Bytes stored = get(SealedKeys.header(window));
-        if (stored.isEmpty()) {
-            return null;
-        }
+        return stored.isEmpty() ? null : withoutPosition(stored);
+    }
+
+    private static Bytes withoutPosition(Bytes stored) {
         Decoder decoder = new Decoder(stored);
         decoder.getSigned();
         return decoder.getRest();
@@ -289,6 +290,13 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
     @Override
     public Rows rows(Window window) {
         return new SealedRows(this, get(SealedKeys.large(window)).isEmpty() ? main : large.family(), window);
+    }
+
+    @Override
+    public @Nullable Bytes firstHeaderFrom(Window window) {
+        List<Bytes> first =
+                scan(SealedKeys.header(window), SealedKeys.header(new Window(window.sizeS(), Long.MAX_VALUE)), 1);
+        return first.isEmpty() ? null : withoutPosition(first.get(0));
     }
 
     @Override

@@ -23,6 +23,9 @@ class DemoTest {
                             + owners.path("bad").asLong())
                     .isEqualTo(result.at("/check/events/accepted").asLong());
         }
+        assertThat(result.at("/machine/vcpu_seconds").asLong())
+                .isPositive()
+                .isEqualTo(4 * result.at("/machine/seconds").asLong());
         assertThat(result.at("/repair/sum_before").asLong()).isEqualTo(100_000);
         assertThat(result.at("/repair/sum_after").asLong()).isEqualTo(100);
         assertThat(result.at("/repair/version_after").asLong())

@@ -2,6 +2,7 @@ package dev.switchyard.worker;
 
 import dev.switchyard.core.worker.StockJob;
 import dev.switchyard.job.Job;
+import dev.switchyard.job.internal.Labels;
 import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -25,6 +26,7 @@ final class JobLoader {
 
     private final Supplier<Job> instances;
     private final Map<String, String> settings;
+    private final List<String> levels;
     private final Consumer<IllegalStateException> onSpoiled;
     /** Null for the stock job, which keeps no state. */
     private final @Nullable Witness witness;
@@ -41,12 +43,20 @@ final class JobLoader {
         instances = jar == null ? StockJob::new : provider(Path.of(jar));
         long beganAtNanos = System.nanoTime();
         Job first = configured(instances);
+        levels = first.levels().stream()
+                .map(meter -> Labels.name("a level", meter))
+                .sorted()
+                .toList();
         if (jar == null) {
             witness = null;
             return;
         }
         Job own = System.nanoTime() - beganAtNanos < QUICK_START_NANOS ? withOwnStatics(Path.of(jar), first) : first;
         witness = new Witness(inContextOf(own), onSpoiled, new SplittableRandom(), System::nanoTime);
+    }
+
+    List<String> levels() {
+        return levels;
     }
 
     Job create() {

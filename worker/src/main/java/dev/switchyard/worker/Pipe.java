@@ -38,6 +38,8 @@ public final class Pipe {
         /** To the worker: as {@code COMPUTE}, for the entries that came last, which were another run's. */
         COMPUTE_SAME,
         CLOSE,
+        /** From the worker, before {@code READY}: the levels that its job defines. */
+        LEVELS,
         /** From the worker: the path of its {@link SharedBuffer}. */
         READY,
         LOAD_ERROR,

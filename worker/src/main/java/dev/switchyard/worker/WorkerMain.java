@@ -3,6 +3,7 @@ package dev.switchyard.worker;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.worker.Pipe.Kind;
 import dev.switchyard.worker.Pipe.Message;
 import java.io.FileDescriptor;
@@ -100,6 +101,12 @@ public final class WorkerMain {
             send(new Message(Kind.LOAD_ERROR, 0, 0, Bytes.of(why.getBytes(UTF_8))));
             return;
         }
+        Encoder levels = new Encoder();
+        send(new Message(
+                Kind.LEVELS,
+                0,
+                0,
+                levels.putList(jobs.levels(), levels::putString).bytes()));
         // A table that doubles needs three times its size for a moment.
         RowBudget budget = new RowBudget(Runtime.getRuntime().maxMemory() / 5);
         Path scratch = Path.of(System.getProperty("java.io.tmpdir"));

@@ -9,6 +9,7 @@ import dev.switchyard.client.api.Adjustments.Adjustment;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
@@ -47,11 +48,15 @@ final class BackfilledGauges {
     }
 
     Stream<Billed> in(Entry.UsageRead usage) {
-        long sizeS = usage.first().sizeS();
-        long fromS = usage.first().startS();
+        return in(usage, Run.windowsOf(usage));
+    }
+
+    /** Those in some windows, which need not be the read's own. */
+    Stream<Billed> in(Entry.UsageRead usage, WindowRun windows) {
+        long sizeS = windows.sizeS();
         return byTenant.getOrDefault(usage.tenant(), Map.of()).entrySet().stream()
                 .filter(each -> each.getValue().stream().anyMatch(one -> mayBeIn(one, usage)))
-                .filter(each -> timeS(each.getKey()) >= fromS && timeS(each.getKey()) < fromS + usage.windows() * sizeS)
+                .filter(each -> timeS(each.getKey()) >= windows.fromS() && timeS(each.getKey()) < windows.toS())
                 .map(each -> {
                     Place place = new Place(usage.tenant(), Window.containing(sizeS, timeS(each.getKey())));
                     return new Billed(

@@ -22,7 +22,7 @@ public final class Checker {
         Findings findings = new Findings();
         List<Fate> fates = VerdictCheck.fates(run, findings);
         new TotalsCheck(run, fates, findings).check();
-        long meterRows = new MeterCheck(run, fates, findings).check();
+        long meterRows = new MeterCheck(run, fates, findings).check() + new LevelCheck(run, fates, findings).check();
         new ReadCheck(run, findings).check();
         NavigableMap<Long, OwnersRead> owners = new OwnerCheck(run, findings).check();
         new CommandCheck(run, owners, findings).check();

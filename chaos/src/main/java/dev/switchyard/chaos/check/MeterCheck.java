@@ -87,7 +87,7 @@ final class MeterCheck {
             mayBeUnrepaired |= !read.sealed() && run.mayBeWrong(owner, fates);
         }
         for (MeterTotal total : totals) {
-            if (total.meter().startsWith(Gauge.METER_PREFIX)) {
+            if (total.meter().startsWith(Gauge.METER_PREFIX) && !total.meter().equals(Gauge.LEVEL)) {
                 checkedRows++;
                 Additions additions = expected.remove(new Key(total.aggregate(), total.dimensions()));
                 require(additions != null && isRight(total, additions, mayBeUnrepaired), windows, total, additions);

@@ -6,6 +6,7 @@ import dev.switchyard.client.api.Usage;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -59,14 +60,21 @@ final class Run {
 
     /** The restatements of any of the read's windows that it may have seen, oldest first. */
     List<Entry.Restate> restatementsOf(Entry.UsageRead usage) {
-        long fromS = usage.first().startS();
-        long untilS = fromS + usage.windows() * usage.first().sizeS();
+        return restatementsOf(usage, windowsOf(usage));
+    }
+
+    List<Entry.Restate> restatementsOf(Entry.UsageRead usage, WindowRun windows) {
         return restatements.stream()
                 .filter(each -> each.result() != Entry.Result.REFUSED
                         && each.span().beginUs() < usage.span().endUs())
-                .filter(each -> each.windows().startS() < untilS
-                        && fromS < each.windows().endS())
+                .filter(each -> each.windows().startS() < windows.toS()
+                        && windows.fromS() < each.windows().endS())
                 .toList();
+    }
+
+    static WindowRun windowsOf(Entry.UsageRead usage) {
+        Window first = usage.first();
+        return new WindowRun(first.sizeS(), first.startS(), first.startS() + usage.windows() * first.sizeS());
     }
 
     List<String> tenantsOf(Read read) {

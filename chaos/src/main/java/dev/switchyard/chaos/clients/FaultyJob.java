@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 
@@ -37,6 +38,11 @@ public final class FaultyJob implements Job {
         scale = new BigDecimal(settings.getOrDefault("scale", "1"));
         fail = settings.getOrDefault(FAIL, "");
         tenfold = settings.getOrDefault(TENFOLD, "");
+    }
+
+    @Override
+    public Set<String> levels() {
+        return Set.of(Gauge.LEVEL);
     }
 
     @Override
@@ -76,6 +82,8 @@ public final class FaultyJob implements Job {
         meters.add(Meter.max(Gauge.METER_PREFIX + "max").by("region", region), extreme);
         meters.add(Meter.min(Gauge.METER_PREFIX + "min"), extreme);
         meters.add(Meter.latest(Gauge.METER_PREFIX + "latest"), extreme);
+        meters.setLevel(
+                Meter.level(Gauge.LEVEL).by("region", region), event.data().get("user"), extreme);
         meters.addDistinct(
                 Meter.distinct(Gauge.METER_PREFIX + "distinct").by("region", region),
                 wrong ? event.id() : event.data().get("user"));

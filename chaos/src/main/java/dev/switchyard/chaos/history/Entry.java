@@ -39,13 +39,14 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Entry.End.class)
 })
 public sealed interface Entry {
-    int FORMAT = 4;
+    int FORMAT = 5;
 
     int FIRST_FORMAT_WITH_FEED = 2;
 
     int FIRST_FORMAT_WITH_LONG_MEMORY = 3;
 
     int FIRST_FORMAT_WITH_REFUSALS = 4;
+    int FIRST_FORMAT_WITH_LEVELS = 5;
 
     /**
      * When a call began and ended, in Unix microseconds on the recorder's one monotonic clock. So if one call's end is

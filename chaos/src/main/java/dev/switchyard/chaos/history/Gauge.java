@@ -20,12 +20,15 @@ public record Gauge(
     /** Each meter is named by this and its aggregate. */
     public static final String METER_PREFIX = "gauge-";
 
+    public static final String LEVEL = METER_PREFIX + "level";
+
     /** The stock job's setting {@code meters}. */
     public static final String DEFINITIONS = """
             [{"name": "gauge-sum", "type": "gauge", "value": "level", "by": ["region"]},
              {"name": "gauge-max", "type": "gauge", "value": "level", "aggregate": "max", "by": ["region"]},
              {"name": "gauge-min", "type": "gauge", "value": "level", "aggregate": "min"},
              {"name": "gauge-latest", "type": "gauge", "value": "level", "aggregate": "latest"},
+             {"name": "gauge-level", "type": "gauge", "value": "level", "aggregate": "level", "key": "user", "by": ["region"]},
              {"name": "gauge-distinct", "type": "gauge", "value": "user", "aggregate": "distinct", "by": ["region"]}]""";
 
     private static final List<String> REGIONS = List.of("eu", "us-east");

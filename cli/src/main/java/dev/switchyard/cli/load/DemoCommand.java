@@ -11,6 +11,7 @@ import dev.switchyard.client.api.Row;
 import dev.switchyard.client.api.WindowState;
 import dev.switchyard.client.api.WindowTotals;
 import dev.switchyard.core.control.Command.By;
+import dev.switchyard.core.control.Command.Deploy;
 import dev.switchyard.core.control.Command.RampSet;
 import dev.switchyard.core.control.Command.Rollback;
 import dev.switchyard.core.control.cluster.Member;
@@ -63,7 +64,12 @@ public final class DemoCommand implements Subcommand {
             String window, int accepted, long versionBefore, long versionAfter, Map<String, Long> eventsByOwner) {}
 
     private record Result(
-            boolean exact, GuardDemo.Repair repair, String killed, List<Amendment> late, LoadReport check) {}
+            boolean exact,
+            GuardDemo.Repair repair,
+            String killed,
+            List<Amendment> late,
+            LevelDemo.Bill machine,
+            LoadReport check) {}
 
     @Override
     public Integer call() throws IOException, InterruptedException {
@@ -74,7 +80,8 @@ public final class DemoCommand implements Subcommand {
             Endpoints endpoints = cluster.nodes.endpoint();
             say("Watch it in the console: " + endpoints.urls().get(0).resolve("/#token=" + endpoints.token()));
             say("Deploying v2, which multiplies each value by 1000. An event in the wrong version will show.");
-            cluster.deploy("v2", SCALE);
+            cluster.run(new Deploy(
+                    "v2", null, Map.of("scale", SCALE.toPlainString(), "meters", "[" + LevelDemo.DEFINITION + "]")));
             LoadPlan plan = new LoadPlan(new Shape().tenants(TENANTS).decimals(2))
                     .rate(EVENTS_PER_S)
                     .scale(GuardDemo.VERSION, BigDecimal.ONE)
@@ -93,6 +100,8 @@ public final class DemoCommand implements Subcommand {
 
     private Result run(ScratchCluster cluster, Load load) throws InterruptedException {
         say("Sending 20,000 events/s for 1,000 tenants; 1% are resent and 2% are late. v1 owns everything.");
+        LevelDemo machine = new LevelDemo(cluster, this::say);
+        Instant started = machine.start();
         GuardDemo guard = new GuardDemo(cluster, SETTINGS.smallestS(), this::say);
         GuardDemo.Repair repair = guard.run();
         watch(load, 2000);
@@ -110,6 +119,7 @@ public final class DemoCommand implements Subcommand {
         List<Amendment> late = List.of(
                 sendLate(cluster, load, "before the ramp", steps.get(0).minusMillis(1)),
                 sendLate(cluster, load, "during the ramp", steps.get(steps.size() - 1)));
+        Instant stopped = machine.stop();
         say("Starting " + victim + " again.");
         cluster.restart(victim);
         load.stopSending();
@@ -118,7 +128,14 @@ public final class DemoCommand implements Subcommand {
             say("  " + load.report().windowsSealed() + " windows sealed and checked");
         }
         LoadReport report = load.finish(Load.Until.SEALED, PATIENCE);
-        return new Result(guard.sealedRight(repair.window()) && report.exact(), repair, victim, late, report);
+        LevelDemo.Bill bill = machine.bill(started, stopped, SETTINGS.largestS());
+        return new Result(
+                guard.sealedRight(repair.window()) && bill.exact() && report.exact(),
+                repair,
+                victim,
+                late,
+                bill,
+                report);
     }
 
     private Amendment sendLate(ScratchCluster cluster, Load load, String when, Instant time)

@@ -20,9 +20,10 @@ import java.util.function.Consumer;
 record GuardDemo(ScratchCluster cluster, long smallestS, Consumer<String> say) {
     static final String VERSION = "bad";
 
-    private static final String TENANT = "acme";
+    static final String TENANT = "acme";
     private static final BigDecimal RIGHT = BigDecimal.valueOf(100);
-    private static final String WRONG_FIELD = "[{\"name\": \"exports\", \"type\": \"exports\", \"value\": \"bytes\"}]";
+    private static final String WRONG_FIELD =
+            "[{\"name\": \"exports\", \"type\": \"exports\", \"value\": \"bytes\"}, " + LevelDemo.DEFINITION + "]";
     private static final Duration PATIENCE = Duration.ofSeconds(60);
 
     /** The rare event's window, when it first turned final and after the repair. */
@@ -46,7 +47,8 @@ record GuardDemo(ScratchCluster cluster, long smallestS, Consumer<String> say) {
         Instant from = Objects.requireNonNull(ramp().steps().get(0).at());
         say.accept(
                 "It matched v1 in shadow, and owns 25% from " + from + ". Now comes one rare event, of " + RIGHT + ".");
-        cluster.api().post("/v1/events", rareEvent(from), JsonNode.class);
+        cluster.api()
+                .post("/v1/events", event("exports", from, Map.of("value", RIGHT, "bytes", 100_000)), JsonNode.class);
 
         Window window = Window.containing(smallestS, from.getEpochSecond());
         WindowTotals before = read(window);
@@ -73,19 +75,18 @@ record GuardDemo(ScratchCluster cluster, long smallestS, Consumer<String> say) {
         return sealed.state().sealed() && isRight(sealed);
     }
 
-    private static Map<String, Object> rareEvent(Instant time) {
-        Map<String, Object> data = Map.of("value", RIGHT, "bytes", 100_000);
+    static Map<String, Object> event(String type, Instant time, Map<String, Object> data) {
         return Map.of(
                 "specversion",
                 "1.0",
                 "id",
-                "1",
+                time.toString(),
                 "source",
                 "demo",
                 "subject",
                 TENANT,
                 "type",
-                "exports",
+                type,
                 "time",
                 time,
                 "data",

@@ -12,6 +12,7 @@ import dev.switchyard.core.control.Command.OpenRestored;
 import dev.switchyard.core.control.Command.SetRetention;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.revision.Unfinished;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -26,7 +27,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -96,6 +99,7 @@ public final class RestoreCommand extends ClusterCommand {
         Instant takenBy = backup.takenAt().minus(JUMP);
         clocksJumped = takenBy.isAfter(Instant.now())
                 && takenBy.isAfter(cluster.api().status().logTime());
+        warnOfEndingLevels(backup.start().history().newest().routing());
         RestoreProgress done = uploadMended(backup, windows);
         Unfinished unfinished = backup.start().unfinished();
         if (unfinished.any()) {
@@ -229,6 +233,20 @@ public final class RestoreCommand extends ClusterCommand {
                 + "&clocks_jumped=" + clocksJumped + "&drop_late=" + dropLate + "&forgotten_through="
                 + forgottenThroughS;
         return api.postRepeatable(path, slice, RestoreProgress.class);
+    }
+
+    private void warnOfEndingLevels(Routing old) {
+        Set<String> ending = new TreeSet<>();
+        old.newest().owners().keySet().forEach(owner -> ending.addAll(old.levelsOf(owner)));
+        if (!ending.isEmpty()) {
+            connect().status().versions().get(0).levels().forEach(ending::remove);
+        }
+        if (!ending.isEmpty()) {
+            out.note(
+                    "WARNING: v1 does not define " + String.join(" or ", ending)
+                            + ", so those levels end where the backup does."
+                            + " To keep them running, restore into a cluster that is founded with the old one's --meters or --jar.");
+        }
     }
 
     /** A new cluster's default retention would delete what the old one was told to keep. */

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sum zero unless the aggregate is {@code sum}
  * @param withoutValue how many of the {@code count} had no amount
- * @param aggregate {@code sum}, {@code max}, {@code min}, {@code latest} or {@code distinct}
+ * @param aggregate {@code sum}, {@code max}, {@code min}, {@code latest}, {@code distinct} or {@code level}
  * @param value the aggregate's result; null for the largest, smallest or latest amount of none
  * @param dimensions in order of their names
  */

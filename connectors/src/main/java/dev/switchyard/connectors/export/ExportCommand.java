@@ -158,8 +158,8 @@ public final class ExportCommand implements Subcommand {
         long unsettled =
                 incomplete.values().stream().filter(settled -> !settled).count();
         Export export = span == null
-                ? new PeriodExport(reads, tiles, tenant, standing.position(), chosenFormat())
-                : new WindowExport(reads, span, tenant, standing.position(), chosenFormat());
+                ? new PeriodExport(reads, tiles, tenant, standing, chosenFormat())
+                : new WindowExport(reads, span, tenant, standing, chosenFormat());
         return writer -> {
             Export.Summary summary = export.writeTo(writer);
 

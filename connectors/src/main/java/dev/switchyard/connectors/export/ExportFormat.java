@@ -64,6 +64,16 @@ public enum ExportFormat {
                 + pick("\r\n", "}\n");
     }
 
+    /** Its keys' events may have had any owners. */
+    String levelPart(Line line) {
+        return names(line)
+                + pick(",", "")
+                + amounts(line)
+                + pick(",,", ",")
+                + text("reason", "level")
+                + pick("\r\n", "}\n");
+    }
+
     String sumPart(Line line) {
         return names(line) + amounts(line) + pick("\r\n", "}\n");
     }

@@ -4,6 +4,7 @@ import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.connectors.Line;
 import dev.switchyard.connectors.SumOnDisk;
+import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.rows.SortedRows;
@@ -38,7 +39,7 @@ final class PeriodExport implements Export {
     private final Reads reads;
     private final List<Span> spans;
     private final @Nullable String tenant;
-    private final long throughPosition;
+    private final InvoiceStanding standing;
     private final ExportFormat format;
     private long rows;
 
@@ -46,8 +47,9 @@ final class PeriodExport implements Export {
     private record Range(int from, int to, @Nullable RowTable merged) {}
 
     /** @param spans consecutive */
-    PeriodExport(Reads reads, List<Span> spans, @Nullable String tenant, long throughPosition, ExportFormat format) {
-        this.throughPosition = throughPosition;
+    PeriodExport(
+            Reads reads, List<Span> spans, @Nullable String tenant, InvoiceStanding standing, ExportFormat format) {
+        this.standing = standing;
         this.reads = reads;
         this.spans = spans;
         this.tenant = tenant;
@@ -124,7 +126,9 @@ final class PeriodExport implements Export {
 
     private String path(Span part, String query) {
         return ClusterApi.path(part.window(0)) + "/adjusted-rows?windows=" + part.windows() + "&through="
-                + throughPosition + "&" + query + (reads.allowIncomplete() ? "&incomplete=true" : "");
+                + standing.position()
+                + (standing.restatements() == null ? "" : "&restatements=" + standing.restatements()) + "&" + query
+                + (reads.allowIncomplete() ? "&incomplete=true" : "");
     }
 
     /** @param merged null if the query's rows did not fit */

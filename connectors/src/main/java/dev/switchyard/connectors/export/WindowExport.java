@@ -3,7 +3,10 @@ package dev.switchyard.connectors.export;
 import dev.switchyard.client.api.Adjustments.Adjustment;
 import dev.switchyard.client.api.Row;
 import dev.switchyard.connectors.AdjustmentPages;
+import dev.switchyard.connectors.WindowLevels;
 import dev.switchyard.connectors.WindowText;
+import dev.switchyard.core.level.Corrected;
+import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Window;
 import java.io.Writer;
@@ -19,14 +22,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
-/** Each row of each window of a span, for one tenant or all, and then a row for each adjustment to them. */
+/** Each row of each window of a span, for one tenant or all, then a row for each adjustment to them, and last the levels' values. */
 final class WindowExport implements Export {
     private static final int WINDOWS_READ_AHEAD = 4;
 
     private final Reads reads;
     private final Span span;
     private final @Nullable String tenant;
-    private final long throughPosition;
+    private final InvoiceStanding standing;
     private final ExportFormat format;
     /** By start, how a window's rows begin. */
     private final Map<Instant, String> windowParts = new HashMap<>();
@@ -34,8 +37,8 @@ final class WindowExport implements Export {
     private long rows;
     private long unsealed;
 
-    WindowExport(Reads reads, Span span, @Nullable String tenant, long throughPosition, ExportFormat format) {
-        this.throughPosition = throughPosition;
+    WindowExport(Reads reads, Span span, @Nullable String tenant, InvoiceStanding standing, ExportFormat format) {
+        this.standing = standing;
         this.reads = reads;
         this.span = span;
         this.tenant = tenant;
@@ -53,10 +56,24 @@ final class WindowExport implements Export {
         AdjustmentPages.read(
                 reads.api(),
                 0,
-                throughPosition,
+                standing.position(),
                 tenant,
                 page -> page.adjustments().forEach(each -> write(out, each)));
+        Long restatements = standing.restatements();
+        if (restatements != null) {
+            writeLevels(out, new Corrected(standing.position(), restatements));
+        }
         return new Summary(span.windows(), rows, unsealed);
+    }
+
+    private void writeLevels(Writer out, Corrected corrected) {
+        for (Span part : span.parts(WindowLevels.WINDOWS_A_REQUEST)) {
+            try (WindowLevels levels = WindowLevels.fetch(
+                    reads.api(), part.run(), tenant == null ? null : List.of(tenant), corrected, true)) {
+                levels.forEach((start, line) ->
+                        write(out, Objects.requireNonNull(windowParts.get(start)), format.levelPart(line)));
+            }
+        }
     }
 
     private void writeOneTenant(Writer out, String name) {

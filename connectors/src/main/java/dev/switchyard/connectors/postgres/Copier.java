@@ -7,6 +7,7 @@ import dev.switchyard.connectors.AdjustmentPages;
 import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.connectors.Csv;
 import dev.switchyard.connectors.Line;
+import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Window;
 import java.time.Duration;
@@ -93,8 +94,10 @@ final class Copier {
     /**
      * Stores the adjustments up to a position, and returns how many were new. A restatement may take many pages, so all
      * from its first on are one transaction.
+     *
+     * @param withLast runs in the last transaction, before that has any lock
      */
-    long copyAdjustments(long throughPosition, Instant logTime, Map<Long, Long> keptFromS) {
+    long copyAdjustments(long throughPosition, Instant logTime, Map<Long, Long> keptFromS, Runnable withLast) {
         UnrestatedWindows unrestated = new UnrestatedWindows(sql, schema.selection(), keptFromS);
         LongAdder stored = new LongAdder();
         AtomicBoolean restated = new AtomicBoolean();
@@ -112,6 +115,9 @@ final class Copier {
             }
             if (!restated.get() || page.next() == throughPosition) {
                 adjustments.finish();
+                if (page.next() == throughPosition) {
+                    withLast.run();
+                }
                 unrestated.list();
                 stored.add(sql.update(
                         "INSERT INTO adjustments (position, window_s, window_start, reason, version, at, state, "
@@ -124,8 +130,20 @@ final class Copier {
         return stored.sum();
     }
 
+    LevelCopiers levels(BackupRecord.Start cluster, long throughPosition) {
+        boolean any =
+                cluster.history().eras().stream().anyMatch(era -> era.routing().hasLevels());
+        return new LevelCopiers(
+                sql,
+                cluster.settings().windowsS().stream()
+                        .filter(sizeS -> any && schema.selection().has(sizeS))
+                        .map(sizeS -> new LevelCopier(api, sql, schema, cluster, sizeS, throughPosition))
+                        .toList());
+    }
+
     void mergeValues(ClusterFacts cluster, long throughPosition, boolean lastPass) {
         merged.storeAll(cluster, throughPosition, lastPass);
+        new Members(api, sql).storeAll(throughPosition);
     }
 
     private void stage(Adjustment adjustment, Instant logTime) {

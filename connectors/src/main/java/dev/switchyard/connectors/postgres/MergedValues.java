@@ -106,7 +106,8 @@ final class MergedValues {
                 ? "tenant=" + ClusterApi.escape(tenants.get(0))
                 : "buckets=" + Partitioner.bucket(tenants.get(0)) + "-"
                         + Partitioner.bucket(tenants.get(tenants.size() - 1));
-        String path = ClusterApi.path(due.window) + "/adjusted-rows?through=" + due.copiedThrough + "&" + query;
+        String path = ClusterApi.path(due.window) + "/adjusted-rows?without_levels=true&through=" + due.copiedThrough
+                + "&" + query;
         Set<String> wanted = Set.copyOf(tenants);
         try {
             Bytes rows = Bytes.of(api.getBytes(path + "&most_bytes=" + MOST_BYTES_IN_MEMORY));

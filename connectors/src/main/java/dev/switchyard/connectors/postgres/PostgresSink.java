@@ -29,6 +29,7 @@ final class PostgresSink {
     private static final Duration LONG_POLL = Duration.ofSeconds(1);
 
     private static final int AWAITS_RESTORE = 409;
+    private static final int GONE = 410;
     /** SQLSTATEs that come from sharing the tables: a lock that took too long, a deadlock, this sink's own freeze. */
     private static final List<String> CONTENDED = List.of("55P03", "40", "25P03");
     /** SQLSTATEs of an outage: a lost connection, a standby, a lack of resources, a busy object, a shutdown. */
@@ -108,7 +109,7 @@ final class PostgresSink {
                     return null;
                 }
                 coverage.noteCopied(before, extent.history(), now.logTime());
-                copyAdjustments(copier, uncorrected, extent, now, !follow);
+                boolean hasLevels = copyAdjustments(copier, uncorrected, extent, now, !follow);
                 coverage.showCopiedSizes();
                 schema.prune(now.logTime());
                 databaseOutage.end();
@@ -116,11 +117,11 @@ final class PostgresSink {
                 if (lacksBackfills) {
                     throw Failure.unknown("the copy is not complete: " + InvoiceStanding.BACKFILLS);
                 }
-                if (!follow) {
+                if (!follow && hasLevels) {
                     requireNoOrder(extent);
                     return new Summary(changes, adjustments, schema.position(Schema.Position.WINDOWS));
                 }
-                Thread.sleep(interval.toMillis());
+                Thread.sleep((follow ? interval : RETRY).toMillis());
             }
             return null;
         } finally {
@@ -137,8 +138,8 @@ final class PostgresSink {
         }
     }
 
-    /** Those from the start of a restatement that is recorded in part wait, so that the tables hold it whole or not at all. */
-    private void copyAdjustments(
+    /** Those from the start of a restatement that is recorded in part wait, so that the tables hold it whole or not at all. Returns whether the levels are up to date. */
+    private boolean copyAdjustments(
             Copier copier,
             UncorrectedSpans uncorrected,
             BackupRecord.Start extent,
@@ -146,8 +147,19 @@ final class PostgresSink {
             boolean lastPass) {
         long throughPosition = extent.unfinished().wholeThrough(extent.adjustedThrough());
         uncorrected.add(extent.unfinished().flaws());
-        adjustments += copier.copyAdjustments(
-                throughPosition, now.logTime(), extent.history().keptFromS());
+        boolean hasLevels;
+        try (LevelCopiers levels = copier.levels(extent, throughPosition)) {
+            levels.fetchCorrections();
+            adjustments += copier.copyAdjustments(
+                    throughPosition, now.logTime(), extent.history().keptFromS(), levels::storeCorrections);
+            hasLevels = levels.finish();
+        } catch (ApiException e) {
+            if (e.status() != GONE
+                    || extent().history().keptFromS().equals(extent.history().keptFromS())) {
+                throw e;
+            }
+            return false; // More windows have expired during this pass, and the next one knows which.
+        }
         if (throughPosition == extent.adjustedThrough()) {
             uncorrected.keepOnly(extent.unfinished().flaws());
             copier.mergeValues(now, throughPosition, lastPass);
@@ -157,6 +169,7 @@ final class PostgresSink {
                     "Adjustments wait until restating has finished for {}",
                     extent.unfinished().describe());
         }
+        return hasLevels;
     }
 
     private Schema open(Sql sql, BackupRecord.Start cluster, boolean follow) {

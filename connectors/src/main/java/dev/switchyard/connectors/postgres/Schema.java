@@ -129,12 +129,13 @@ final class Schema {
         String oldest = sql.query("""
                         SELECT extract(epoch FROM least(
                             (SELECT min(window_start) FROM windows WHERE window_s = ?),
-                            (SELECT min(window_start) FROM adjustments WHERE window_s = ?), ?))::bigint""", sizeS, sizeS, firstKept).get(0);
+                            (SELECT min(window_start) FROM adjustments WHERE window_s = ?),
+                            (SELECT min(window_start) FROM levels WHERE window_s = ?), ?))::bigint""", sizeS, sizeS, sizeS, firstKept).get(0);
         long startS = Long.parseLong(oldest);
         if (startS >= firstKept.getEpochSecond()) {
             return false;
         }
-        for (String table : new String[] {"windows", "totals", "adjustments"}) {
+        for (String table : new String[] {"windows", "totals", "adjustments", "levels", "member_windows", "members"}) {
             sql.update(
                     "DELETE FROM " + table + " WHERE window_s = ? AND window_start = ?",
                     sizeS,

@@ -110,7 +110,7 @@ final class Staging {
         return stored.replace("\1" + "0", "\0").replace("\1" + "1", "\1");
     }
 
-    private static String escape(String name) {
+    static String escape(String name) {
         return name.replace("\1", "\1" + "1").replace("\0", "\1" + "0");
     }
 }

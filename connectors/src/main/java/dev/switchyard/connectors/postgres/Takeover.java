@@ -148,6 +148,7 @@ final class Takeover {
     }
 
     private void setAside(String table, Window window, String condition) {
+        Members.forget(sql, window.sizeS(), Instant.ofEpochSecond(window.startS()));
         sql.update(
                 """
                 WITH moved AS (DELETE FROM %1$s WHERE window_s = ? AND window_start = ? AND %2$s RETURNING *)

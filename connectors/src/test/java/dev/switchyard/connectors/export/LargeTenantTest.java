@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
+import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.rows.RowKey;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.job.Aggregate;
@@ -38,7 +39,12 @@ class LargeTenantTest {
                     List.of(new Span(60, hour.minusSeconds(60), hour), new Span(3600, hour, hour.plusSeconds(3600)));
             StringWriter out = new StringWriter();
 
-            new PeriodExport(new Reads(api, "acme", false), spans, "acme", Long.MAX_VALUE, ExportFormat.CSV)
+            new PeriodExport(
+                            new Reads(api, "acme", false),
+                            spans,
+                            "acme",
+                            new InvoiceStanding(Long.MAX_VALUE, true, null, List.of()),
+                            ExportFormat.CSV)
                     .writeTo(out);
 
             assertThat(out.toString().lines().skip(1))

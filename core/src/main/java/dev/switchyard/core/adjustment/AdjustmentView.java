@@ -68,7 +68,13 @@ public record AdjustmentView(SortedStore store, long newest) {
                     AdjustmentKeys.block(newest + 1),
                     stored -> visitor.test(AdjustmentBlock.read(new Decoder(stored))));
         } else {
-            int bucket = Partitioner.bucket(tenant);
+            visitBucket(afterPosition, Partitioner.bucket(tenant), visitor);
+        }
+    }
+
+    /** By position. */
+    public void visitBucket(long afterPosition, int bucket, Predicate<AdjustmentBlock> visitor) {
+        if (afterPosition < newest) {
             visitListed(
                     AdjustmentKeys.inBucket(bucket, afterPosition + 1),
                     AdjustmentKeys.inBucket(bucket, newest + 1),

@@ -4,6 +4,7 @@ import dev.switchyard.core.control.cluster.Births;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.protocol.GroupId;
 import java.util.List;
 import java.util.Map;
@@ -59,7 +60,10 @@ public sealed interface Change {
     record Replace(long revision, String version, Map<String, Long> sealedS, long logAfterS) implements Change {}
 
     /** Workers have loaded a new build, or cannot. */
-    record Loaded(String version, String build, @Nullable String error) implements Change {}
+    record Loaded(String version, String build, @Nullable String error, List<String> levels) implements Change {}
+
+    /** Workers have loaded the build that the cluster was founded with, and it defines levels. */
+    record FoundingLevels(LevelMeters levels) implements Change {}
 
     /** Workers have had their time to take up a version's new build, so its older ones may commit no more. */
     record Fence(String version, String build) implements Change {}

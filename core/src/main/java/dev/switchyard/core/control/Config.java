@@ -31,6 +31,7 @@ public record Config(
         Map<String, WorkerReport.Stuck> lateUses,
         Map<String, Build> keptBuilds) {
     static final String FIRST_VERSION = "v1";
+    private static final String FIRST_BUILD = Build.id(FIRST_VERSION, 0);
 
     /** Releases up to 0.3 stored no late uses, and those up to 0.4 no kept builds. */
     public Config {
@@ -40,9 +41,7 @@ public record Config(
 
     public static Config founding(Charter charter) {
         Build first = new Build(
-                FIRST_VERSION + "-b0",
-                charter.firstJob().jarSha256(),
-                charter.firstJob().settings());
+                FIRST_BUILD, charter.firstJob().jarSha256(), charter.firstJob().settings());
         return new Config(
                 0,
                 List.of(new JobVersion(FIRST_VERSION, first, JobVersion.Stage.DEPLOYED, null)),
@@ -65,6 +64,11 @@ public record Config(
             }
         }
         return Collections.unmodifiableMap(builds);
+    }
+
+    /** Whether that is the build that the cluster was founded with, and no patch has replaced it. */
+    public boolean runsFoundingBuild(String id) {
+        return id.equals(FIRST_BUILD) && versions.get(0).build().id().equals(id);
     }
 
     /** Those whose jars must stay. */

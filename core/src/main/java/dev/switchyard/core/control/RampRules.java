@@ -95,6 +95,7 @@ public final class RampRules {
                 ramp == null || ramp.livePlan() == null || !ramp.unfinished(),
                 "another plan for " + start.version() + " is under way; end it with rollback or ramp set first");
         String base = state.config.base();
+        EndingLevels.requireExpected(state.timeline.routing(), base, start);
         BucketSet owned = state.timeline.routing().newest().buckets(Lane.owner(start.version()));
         GuardTerms guard = terms(start, base);
         Epoch epoch = split(base, start.version(), owned, Map.of(start.version(), owned.complement()), guard);
@@ -279,15 +280,18 @@ public final class RampRules {
         return state.timeline.routing().newest();
     }
 
-    private static Outcome stepReply(Command.RampSet step, Epoch epoch) {
+    private Outcome stepReply(Command.RampSet step, Epoch epoch) {
         int buckets = epoch.buckets(Lane.owner(step.version())).size();
         return Outcome.done(
                 "%s has %s (%d buckets) from %s"
-                        .formatted(
-                                step.version(),
-                                Words.percent(step.percent()),
-                                buckets,
-                                Words.time(epoch.effectiveFromS())),
+                                .formatted(
+                                        step.version(),
+                                        Words.percent(step.percent()),
+                                        buckets,
+                                        Words.time(epoch.effectiveFromS()))
+                        + (buckets == 0
+                                ? ""
+                                : EndingLevels.clause(state.timeline.routing(), state.config.base(), step.version())),
                 epochFields(epoch));
     }
 
@@ -317,6 +321,7 @@ public final class RampRules {
         }
         Map<String, Object> fields = epochFields(epoch);
         fields.put("open_windows", kept);
+        message.append(EndingLevels.clause(state.timeline.routing(), ramp.candidate(), ramp.from()));
         return Outcome.done(message.toString(), fields);
     }
 

@@ -76,6 +76,8 @@ final class Rules {
             new RecomputeRules(state, "(cluster)").replace(replace);
         } else if (change instanceof Change.Loaded loaded) {
             new VersionRules(state, "(cluster)").loaded(loaded);
+        } else if (change instanceof Change.FoundingLevels founding) {
+            new VersionRules(state, "(cluster)").founded(founding.levels());
         } else if (change instanceof Change.Fence fence) {
             new RecomputeRules(state, "(cluster)").fence(fence.version(), fence.build());
         } else if (change instanceof Change.LateUse use) {

@@ -2,8 +2,10 @@ package dev.switchyard.core.control;
 
 import dev.switchyard.core.control.JobVersion.Stage;
 import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -89,9 +91,23 @@ final class VersionRules {
         }
         state.config = state.config.withVersion(new JobVersion(name, build, Stage.DEPLOYED, null));
         state.setUnfenced(name, true);
+        noteLevels(name, build, state.timeline.routing().levelsOf(like));
         state.note(actor, "patch", name + " to " + describe(build) + ", like " + like, null);
         new RampRules(state, actor).rebuilt(name);
         return build;
+    }
+
+    private void noteLevels(String version, Build build, List<String> meters) {
+        // Until a restore opens the cluster, no earlier build can have missed an event.
+        long fromS = state.timeline.routing().neverOpened() ? 0 : state.timeS();
+        state.timeline = state.timeline.withLevels(new LevelMeters(version, build.id(), fromS, meters), state.settings);
+    }
+
+    void founded(LevelMeters levels) {
+        if (state.config.runsFoundingBuild(levels.build())
+                && state.timeline.routing().levelsOf(levels.version()).isEmpty()) {
+            state.timeline = state.timeline.withLevels(levels, state.settings);
+        }
     }
 
     void loaded(Change.Loaded loaded) {
@@ -107,6 +123,7 @@ final class VersionRules {
         if (loaded.error() == null) {
             state.config = state.config.withVersion(new JobVersion(version.name(), build, Stage.DEPLOYED, null));
             state.setUnfenced(version.name(), !first);
+            noteLevels(version.name(), build, loaded.levels());
             state.note(actor, "build_ready", version.name() + " runs build " + build.id(), null);
             new RampRules(state, actor).rebuilt(version.name());
         } else {

@@ -15,6 +15,9 @@ import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.ledger.reply.WindowScan;
 import dev.switchyard.core.ledger.table.RowSpace;
+import dev.switchyard.core.level.LevelHistory;
+import dev.switchyard.core.level.LevelQuery;
+import dev.switchyard.core.level.LevelSpan;
 import dev.switchyard.core.revision.BackfillStanding;
 import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.Flaw;
@@ -184,9 +187,39 @@ public final class LedgerReads {
 
     public InvoiceStanding invoiceStanding(InvoiceStanding.Query query) {
         long fromS = query.runs().stream().mapToLong(WindowRun::fromS).min().orElse(Long.MAX_VALUE);
-        return new Unfinished(dueOrders(), revisions.unfinished().flaws())
+        Unfinished unfinished =
+                new Unfinished(dueOrders(), revisions.unfinished().flaws());
+        InvoiceStanding standing = unfinished
                 .standingOf(query, adjustments().newest(), query.runs().stream().allMatch(this::isSealed))
                 .lackingCorrectionsAfter(Era.firstLossAfter(fromS, restoration.eras(), restoration.completeFromS()));
+        if (!hasLevels() || query.runs().isEmpty()) {
+            return standing;
+        }
+        LevelSpan span = new LevelSpan(query.runs(), settings.windowsS());
+        InvoiceStanding.Query earlier = new InvoiceStanding.Query(query.tenant(), span.before(span.earliestS()));
+        return standing.withLevels(unfinished.standingOf(earlier, 0, true), Head.newestNumber(revisions.heads()));
+    }
+
+    /** Quick. The result does the rest on any thread, and is empty if the cluster has no levels. */
+    public Supplier<Optional<LevelQuery.Answer>> levelsLater(LevelQuery query) {
+        Optional<LevelHistory> levels = Optional.ofNullable(levels());
+        AdjustmentView adjustments = adjustments();
+        return () -> levels.map(history -> history.answer(query, adjustments, archive::firstWithRowsS));
+    }
+
+    private boolean hasLevels() {
+        return progress.routing().hasLevels()
+                || restoration.eras().stream().anyMatch(era -> era.routing().hasLevels());
+    }
+
+    /** Null if no build has ever defined one, and while a restore is awaited. */
+    private @Nullable LevelHistory levels() {
+        History history = hasLevels() ? book.history() : null;
+        return history == null
+                ? null
+                : new LevelHistory(
+                        history.with(new Era.Corrections(restoration.inheritedPosition(), revisions.heads())),
+                        settings);
     }
 
     private List<Order> dueOrders() {
@@ -330,9 +363,11 @@ public final class LedgerReads {
         }
         long nowS = Math.min(inForceAtS, progress.timeS());
         long sealDelayS = Math.max(settings.latenessS(), settings.graceS());
+        LevelHistory levels = levels();
         return retention.windowsS().entrySet().stream()
                 .map(keep -> Window.containing(
                         keep.getKey(), archive.sealingTimes.sealedByS(nowS - keep.getValue()) - sealDelayS))
+                .map(first -> levels == null ? first : levels.firstKept(first))
                 .filter(first -> first.startS() > Math.max(0, archive.kept().fromS(first.sizeS())))
                 .toList();
     }

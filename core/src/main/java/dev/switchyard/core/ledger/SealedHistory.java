@@ -83,6 +83,14 @@ final class SealedHistory {
         return kept;
     }
 
+    /** The start of the first window of that size with rows, from this one on; {@link Long#MAX_VALUE} if there is none. */
+    long firstWithRowsS(Window from) {
+        Bytes stored = store.firstHeaderFrom(from);
+        return stored == null
+                ? Long.MAX_VALUE
+                : WindowHeader.read(new Decoder(stored), false).window().startS();
+    }
+
     /** Null if the window has no rows. */
     @Nullable
     WindowHeader header(Window window, boolean traced) {

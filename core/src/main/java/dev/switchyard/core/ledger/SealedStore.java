@@ -39,6 +39,10 @@ public interface SealedStore {
 
     Rows rows(Window window);
 
+    /** The header of the first stored window of that size from this one on; null if there is none. */
+    @Nullable
+    Bytes firstHeaderFrom(Window window);
+
     /** The headers of the stored windows whose position is above this one, in order of position. */
     List<Bytes> headersAfter(long position, int limit);
 

@@ -232,7 +232,7 @@ final class Recount {
             List<AdjustmentBlock> blocks, long inheritedPosition, List<AdjustmentBlock> ofParts) {
         RowTable restated = new RowTable();
         ofParts.stream().filter(AdjustmentBlock::restated).forEach(block -> restated.addAll(block.rows()));
-        Predicate<RowReader> outdated = row -> !RowDifference.subtracts(row.aggregate()) && restated.hasSeriesOf(row);
+        Predicate<RowReader> outdated = row -> !RowDifference.subtracts(row.mergesAs()) && restated.hasSeriesOf(row);
         Map<Window, RowTable> parts = new HashMap<>();
         ofParts.forEach(block -> parts.computeIfAbsent(block.window(), first -> new RowTable())
                 .addAll(RowReader.rowsWhere(outdated, block.rows())));

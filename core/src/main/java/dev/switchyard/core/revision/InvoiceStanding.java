@@ -14,24 +14,36 @@ import org.jspecify.annotations.Nullable;
  * @param flaws why the totals are incomplete, however long one waits
  * @param lacksCorrectionsAfter if some of the windows are from a cluster that was lost: when its backup was taken. Nothing can
  *     tell whether it corrected them later, so that is said, and is no flaw.
+ * @param restatements only in a cluster with levels: how many it had made. A reader of those must see no later one.
  */
 public record InvoiceStanding(
         long position,
         boolean sealed,
         @Nullable String awaited,
         List<String> flaws,
-        @Nullable Instant lacksCorrectionsAfter) {
+        @Nullable Instant lacksCorrectionsAfter,
+        @Nullable Long restatements) {
 
     public static final String BACKFILLS =
             "some backfilled events are not adjustments yet, and status shows if a job is stuck on one";
 
     /** Of windows that no lost cluster had. */
     public InvoiceStanding(long position, boolean sealed, @Nullable String awaited, List<String> flaws) {
-        this(position, sealed, awaited, flaws, null);
+        this(position, sealed, awaited, flaws, null, null);
     }
 
     public InvoiceStanding lackingCorrectionsAfter(@Nullable Instant backedUp) {
-        return new InvoiceStanding(position, sealed, awaited, flaws, backedUp);
+        return new InvoiceStanding(position, sealed, awaited, flaws, backedUp, restatements);
+    }
+
+    public InvoiceStanding awaitingBackfills() {
+        return new InvoiceStanding(position, sealed, BACKFILLS, flaws, lacksCorrectionsAfter, restatements);
+    }
+
+    /** @param earlier of the windows before, whose corrections reach into these through the levels */
+    public InvoiceStanding withLevels(InvoiceStanding earlier, long restated) {
+        return new InvoiceStanding(
+                position, sealed, awaited != null ? awaited : earlier.awaited, flaws, lacksCorrectionsAfter, restated);
     }
 
     public static String describeLoss(Instant backedUp) {

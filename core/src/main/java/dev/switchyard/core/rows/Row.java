@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param aggregate null for a plain count and sum
  * @param withoutValue how many of the {@code count} had no amount
- * @param value the aggregate's result; null for a largest, smallest or latest amount of none
+ * @param value the aggregate's result; null for a largest, smallest or latest amount of none, and for a level in a window's own rows
  */
 public record Row(
         String tenant,

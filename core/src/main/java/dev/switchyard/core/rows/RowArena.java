@@ -72,7 +72,7 @@ final class RowArena {
     int append(byte[] series, int offset, int length, RowState first) {
         int flags = first.withoutValue() == 0 ? 0 : HAS_TAIL;
         if (!RowKey.isMeterAlone(series, offset, length)) {
-            Aggregate aggregate = RowKey.aggregateOf(keyOf(new Bytes(series, offset, length)));
+            Aggregate aggregate = RowKey.mergesAs(keyOf(new Bytes(series, offset, length)));
             flags |= RowKey.CODES.indexOf(aggregate) | (aggregate == Aggregate.LATEST ? HAS_TAIL : 0);
         }
         int row = allocate(length, flags);
@@ -214,7 +214,7 @@ final class RowArena {
 
     private boolean lacksAmount(int row) {
         return switch (aggregate(row)) {
-            case SUM, DISTINCT -> withoutValue(row) == count(row) && unscaled(row) == 0;
+            case SUM, DISTINCT, LEVEL -> withoutValue(row) == count(row) && unscaled(row) == 0;
             case MAX, MIN, LATEST -> !has(row, HAS_PICK);
         };
     }

@@ -9,6 +9,7 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.MalformedException;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** Judges blocks of rows that come from a worker, where a user's code runs. */
 public final class RowCheck {
@@ -64,11 +65,17 @@ public final class RowCheck {
                     case SUM -> true;
                     case DISTINCT -> zero;
                     case MAX, MIN, LATEST -> anyValue || amount.isAbsent();
+                    case LEVEL -> !state.isDeclared() && (state.withoutValue() == 0 || !anyValue);
                 };
     }
 
     private static boolean hasOneSpelling(RowReader row, Aggregate aggregate) {
-        boolean needsMember = aggregate == Aggregate.DISTINCT && row.withoutValue() == 0;
+        boolean needsMember = RowKey.hasMembers(aggregate) && row.withoutValue() == 0;
+        if (needsMember
+                && aggregate == Aggregate.LEVEL
+                && !LevelChange.isMember(Objects.toString(row.key().member(), ""))) {
+            return false;
+        }
         if (RowKey.isPlainlySpelled(row.keyBytes(), needsMember)) {
             return true;
         }

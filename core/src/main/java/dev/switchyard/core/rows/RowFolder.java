@@ -8,17 +8,18 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the rows that readers see from stored ones, which must come merged and in {@link RowReader#compare}'s order. It
- * joins the members of a distinct meter without keeping them, and leaves out rows that differences have emptied.
+ * joins the members of a distinct meter or a level without keeping them, and leaves out rows that differences have emptied.
  */
 public final class RowFolder {
     private final Consumer<Row> out;
 
-    // The distinct meter that is being joined.
+    // The meter that is being joined.
     private @Nullable Bytes key;
     private Bytes tenant = Bytes.EMPTY;
     private long count;
     private long withoutValue;
     private long members;
+    private @Nullable BigDecimal levelSeconds;
 
     public RowFolder(Consumer<Row> out) {
         this.out = out;
@@ -31,7 +32,7 @@ public final class RowFolder {
         if (row.state().isEmpty()) {
             return;
         }
-        if (row.aggregate() != Aggregate.DISTINCT) {
+        if (!RowKey.hasMembers(row.aggregate())) {
             out.accept(rowOf(row));
             return;
         }
@@ -42,6 +43,9 @@ public final class RowFolder {
         count += row.count();
         withoutValue += row.withoutValue();
         members += Long.signum(row.count() - row.withoutValue());
+        if (row.state().isDeclared()) {
+            levelSeconds = row.sum().toBigDecimal();
+        }
     }
 
     /** Call it after the last row. */
@@ -51,11 +55,12 @@ public final class RowFolder {
             out.accept(new Row(
                     RowReader.text(tenant),
                     name.meter(),
-                    Aggregate.DISTINCT,
+                    name.aggregate(),
                     name.dimensions(),
                     count,
                     withoutValue,
-                    BigDecimal.valueOf(members)));
+                    name.aggregate() == Aggregate.LEVEL ? levelSeconds : BigDecimal.valueOf(members)));
+            levelSeconds = null;
             key = null;
             count = 0;
             withoutValue = 0;

@@ -19,9 +19,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>meter END aggregate (FIELD name FIELD value)* END [member END]</pre>
  *
- * A distinct meter has a stored row for each member, so that no row grows with its input. {@link RowFolder} joins them.
+ * A distinct meter has a stored row for each member, and a level for each {@link LevelChange}, so that no row grows with
+ * its input. {@link RowFolder} joins them.
  *
- * @param member null but for a distinct meter, whose events without a member have a row of their own
+ * @param member null but for those two, whose events without a member have a row of their own
  */
 public record RowKey(
         String meter,
@@ -33,7 +34,7 @@ public record RowKey(
 
     /** Their places here are stored. */
     static final List<Aggregate> CODES =
-            List.of(Aggregate.SUM, Aggregate.MAX, Aggregate.MIN, Aggregate.LATEST, Aggregate.DISTINCT);
+            List.of(Aggregate.SUM, Aggregate.MAX, Aggregate.MIN, Aggregate.LATEST, Aggregate.DISTINCT, Aggregate.LEVEL);
 
     /** Appends the key with no length in front. */
     public Encoder write(Encoder out) {
@@ -130,7 +131,20 @@ public record RowKey(
         return CODES.get(code);
     }
 
-    /** What the rows of one distinct meter's members have in common. */
+    /** The aggregate by whose rule two such rows merge. A level's changes tie, and its other rows hold what adds up. */
+    static Aggregate mergesAs(Bytes key) {
+        Aggregate aggregate = aggregateOf(key);
+        if (aggregate != Aggregate.LEVEL) {
+            return aggregate;
+        }
+        return withoutMember(key).length() < key.length() ? Aggregate.MIN : Aggregate.SUM;
+    }
+
+    static boolean hasMembers(Aggregate aggregate) {
+        return aggregate == Aggregate.DISTINCT || aggregate == Aggregate.LEVEL;
+    }
+
+    /** What the rows of one meter's members have in common. */
     static Bytes withoutMember(Bytes key) {
         int at = isMeterAlone(key) ? key.end() : textEnd(key, key.offset()) + 1;
         while (at < key.end() && key.array()[at] != END) {

@@ -145,6 +145,15 @@ public final class RowReader {
         return RowKey.aggregateOf(keyBytes());
     }
 
+    public boolean isOfLevel() {
+        return !RowKey.isMeterAlone(array(), meterOffset, meterLength) && aggregate() == Aggregate.LEVEL;
+    }
+
+    /** See {@link RowKey#mergesAs}. */
+    public Aggregate mergesAs() {
+        return RowKey.mergesAs(keyBytes());
+    }
+
     /** Whether it is shown as a count and a sum, and nothing more. */
     public boolean isPlain() {
         return RowKey.isMeterAlone(array(), meterOffset, meterLength) && (unreadStateAt != READ || !state.isDeclared());

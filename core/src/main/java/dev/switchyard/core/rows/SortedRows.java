@@ -1,6 +1,5 @@
 package dev.switchyard.core.rows;
 
-import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import java.util.Arrays;
@@ -30,7 +29,7 @@ public final class SortedRows {
         for (RowReader row = reader(); row.next(); count++) {
             found = count < found.length ? found : Arrays.copyOf(found, 2 * count);
             found[count] = row.seriesOffset();
-            hasMembers |= !row.isPlain() && row.aggregate() == Aggregate.DISTINCT;
+            hasMembers |= !row.isPlain() && RowKey.hasMembers(row.aggregate());
         }
         size = count;
         starts = SeriesSort.sorted(all.array(), found, count);

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param logs null until the logs first split
  * @param raisedVersion null until the first {@code upgrade finalize}
  * @param closed whether the logs take no events, as before a planned move. A log obeys as soon as it has the epoch.
+ * @param levels not repeated by later epochs
  */
 public record Epoch(
         long number,
@@ -32,7 +33,8 @@ public record Epoch(
         @Nullable LedgerOrder order,
         @Nullable LogCount logs,
         @Nullable Integer raisedVersion,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean closed) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean closed,
+        @Nullable LevelMeters levels) {
     public Epoch {
         owners = Collections.unmodifiableMap(new TreeMap<>(owners));
         shadows = Collections.unmodifiableMap(new TreeMap<>(shadows));
@@ -53,7 +55,7 @@ public record Epoch(
             @Nullable GuardTerms guard,
             @Nullable LedgerOrder order,
             @Nullable LogCount logs) {
-        this(number, effectiveFromS, owners, shadows, guard, order, logs, null, false);
+        this(number, effectiveFromS, owners, shadows, guard, order, logs, null, false, null);
     }
 
     /** For a rule that decides the numbers of this epoch's windows. */

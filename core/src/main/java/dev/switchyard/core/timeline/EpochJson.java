@@ -51,6 +51,7 @@ public final class EpochJson {
         LogCount logs = null;
         Integer raisedVersion = null;
         boolean closed = false;
+        LevelMeters levels = null;
         while (in.nextToken() == JsonToken.FIELD_NAME) {
             in.nextToken();
             switch (in.currentName()) {
@@ -63,10 +64,11 @@ public final class EpochJson {
                 case "order" -> order = Json.EXACT.readValue(in, LedgerOrder.class); // Only after a repair.
                 case "raised_version" -> raisedVersion = in.getIntValue();
                 case "closed" -> closed = in.getBooleanValue();
+                case "levels" -> levels = Json.EXACT.readValue(in, LevelMeters.class);
                 default -> throw unknown(in);
             }
         }
-        return new Epoch(number, effectiveFromS, owners, shadows, guard, order, logs, raisedVersion, closed);
+        return new Epoch(number, effectiveFromS, owners, shadows, guard, order, logs, raisedVersion, closed, levels);
     }
 
     private static LogCount readLogs(JsonParser in) throws IOException {

@@ -47,6 +47,21 @@ public record Routing(List<Epoch> epochs) {
         return before.closed() != epoch.closed() || before.clusterVersion() != epoch.clusterVersion();
     }
 
+    /** The levels that the version's newest build defines. It needs every epoch. */
+    public List<String> levelsOf(String version) {
+        List<String> meters = List.of();
+        for (Epoch epoch : epochs) {
+            LevelMeters levels = epoch.levels();
+            meters = levels != null && levels.version().equals(version) ? levels.meters() : meters;
+        }
+        return meters;
+    }
+
+    /** Whether any build has ever defined one. It needs every epoch. */
+    public boolean hasLevels() {
+        return epochs.stream().anyMatch(epoch -> epoch.levels() != null);
+    }
+
     /** How many logs there are as of its newest epoch. */
     public int logs(Settings settings) {
         return epochs.isEmpty() ? settings.logs() : newest().logCount(settings);

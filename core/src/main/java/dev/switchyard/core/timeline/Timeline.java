@@ -21,7 +21,8 @@ public record Timeline(List<Run> runs, Routing routing) {
 
     /** With no tick yet, and an epoch in which one version owns every bucket. */
     public static Timeline founding(String version, boolean closed) {
-        return EMPTY.with(new Epoch(1, 0, Map.of(version, BucketSet.ALL), Map.of(), null, null, null, null, closed));
+        return EMPTY.with(
+                new Epoch(1, 0, Map.of(version, BucketSet.ALL), Map.of(), null, null, null, null, closed, null));
     }
 
     public long timeS() {
@@ -81,27 +82,44 @@ public record Timeline(List<Run> runs, Routing routing) {
                 order,
                 last.logs(),
                 last.raisedVersion(),
-                last.closed()));
+                last.closed(),
+                null));
     }
 
     /** Doubles the logs. */
     public Timeline withSplit(Settings settings) {
         Epoch last = routing.newest();
         return withSameOwners(
-                new LogCount(2 * last.logCount(settings), timeS()), last.raisedVersion(), last.closed(), settings);
+                new LogCount(2 * last.logCount(settings), timeS()),
+                last.raisedVersion(),
+                last.closed(),
+                null,
+                settings);
     }
 
     public Timeline withClusterVersion(int version, Settings settings) {
-        return withSameOwners(routing.newest().logs(), version, routing.closed(), settings);
+        return withSameOwners(routing.newest().logs(), version, routing.closed(), null, settings);
     }
 
     /** Closes the logs to events, or opens them again. */
     public Timeline withClosed(boolean closed, Settings settings) {
-        return withSameOwners(routing.newest().logs(), routing.newest().raisedVersion(), closed, settings);
+        return withSameOwners(routing.newest().logs(), routing.newest().raisedVersion(), closed, null, settings);
+    }
+
+    /** Notes a version's new build, unless neither that nor the one before defines a level. */
+    public Timeline withLevels(LevelMeters levels, Settings settings) {
+        return levels.meters().isEmpty() && routing.levelsOf(levels.version()).isEmpty()
+                ? this
+                : withSameOwners(
+                        routing.newest().logs(), routing.newest().raisedVersion(), routing.closed(), levels, settings);
     }
 
     private Timeline withSameOwners(
-            @Nullable LogCount logs, @Nullable Integer version, boolean closed, Settings settings) {
+            @Nullable LogCount logs,
+            @Nullable Integer version,
+            boolean closed,
+            @Nullable LevelMeters levels,
+            Settings settings) {
         Epoch last = routing.newest();
         return with(new Epoch(
                 last.number() + 1,
@@ -112,7 +130,8 @@ public record Timeline(List<Run> runs, Routing routing) {
                 null,
                 logs,
                 version,
-                closed));
+                closed,
+                levels));
     }
 
     private Timeline with(Epoch epoch) {

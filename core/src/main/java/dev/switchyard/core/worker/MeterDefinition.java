@@ -4,11 +4,14 @@ import dev.switchyard.job.Aggregate;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Meter;
 import dev.switchyard.job.Meters;
+import dev.switchyard.job.internal.Labels;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.cloudevents.Decimals;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,20 +19,40 @@ import org.jspecify.annotations.Nullable;
  *
  * @param value the field of {@code data} that holds the amount or member
  * @param by the fields that are its dimensions
+ * @param where by field, the texts of which an event must have one
+ * @param key for a level, the field that says whose level it is
  */
-record MeterDefinition(Meter meter, String type, String value, List<String> by) {
+record MeterDefinition(
+        Meter meter,
+        String type,
+        String value,
+        List<String> by,
+        Map<String, Set<String>> where,
+        @Nullable String key,
+        @Nullable Duration expires) {
     private static final String AMOUNT = "value";
 
     void addTo(Meters meters, Event event, Map<String, ?> data, @Nullable BigDecimal scale) {
+        for (Map.Entry<String, Set<String>> wanted : where.entrySet()) {
+            String found = Labels.value(label(event, data, wanted.getKey()));
+            if (found == null || !wanted.getValue().contains(found)) {
+                return;
+            }
+        }
         Meter row = meter;
         for (String dimension : by) {
             row = row.by(dimension, label(event, data, dimension));
         }
         if (meter.aggregate() == Aggregate.DISTINCT) {
             meters.addDistinct(row, label(event, data, value));
+            return;
+        }
+        BigDecimal sent = amountOf(field(data, value));
+        BigDecimal amount = sent == null || scale == null ? sent : sent.multiply(scale);
+        if (key == null) {
+            meters.add(row, amount);
         } else {
-            BigDecimal amount = amountOf(field(data, value));
-            meters.add(row, amount == null || scale == null ? amount : amount.multiply(scale));
+            meters.setLevel(row, label(event, data, key), amount, expires);
         }
     }
 

@@ -6,15 +6,22 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.job.Meter;
+import dev.switchyard.job.internal.Labels;
+import dev.switchyard.job.internal.Rules;
+import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Json;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +30,8 @@ public final class MeterDefinitions {
     public static final String SETTING = "meters";
 
     private static final String VERBATIM = "verbatim";
-    private static final List<String> KEYS = List.of("name", "type", "value", "aggregate", "by", VERBATIM);
+    private static final List<String> KEYS =
+            List.of("name", "type", "value", "aggregate", "by", "where", "key", "expires", VERBATIM);
     /** JSONPath, jq, a JSON pointer, a path from the event's top, or an index. */
     private static final Pattern OTHER_SYNTAX = Pattern.compile("^(\\$[.\\[]|[./]|data[.\\[])|\\[(\\d*|\\*)]");
 
@@ -48,12 +56,8 @@ public final class MeterDefinitions {
         }
         for (int i = 0; i < list.size(); i++) {
             JsonNode definition = list.path(i);
-            Optional<String> path = Stream.concat(
-                            Stream.of(definition.path("value")),
-                            definition.path("by").valueStream())
-                    .map(JsonNode::asText)
-                    .filter(OTHER_SYNTAX.asPredicate())
-                    .findFirst();
+            Optional<String> path =
+                    fieldsOf(definition).filter(OTHER_SYNTAX.asPredicate()).findFirst();
             if (path.isPresent() && !definition.path(VERBATIM).booleanValue()) {
                 return "meter definition " + (i + 1) + ": '" + path.get()
                         + "' would match no field. Name a field of data"
@@ -62,6 +66,15 @@ public final class MeterDefinitions {
             }
         }
         return null;
+    }
+
+    private static Stream<String> fieldsOf(JsonNode definition) {
+        Stream<JsonNode> named = Stream.concat(
+                Stream.of(definition.path("value"), definition.path("key")),
+                definition.path("by").valueStream());
+        return Stream.concat(
+                named.map(JsonNode::asText),
+                definition.path("where").propertyStream().map(Map.Entry::getKey));
     }
 
     static Map<String, List<MeterDefinition>> byType(String json) {
@@ -97,6 +110,7 @@ public final class MeterDefinitions {
                     .reader()
                     .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
                     .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+                    .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
                     .readTree(json);
         } catch (JsonProcessingException e) {
             throw new IllegalArgumentException("the meters are not JSON: " + e.getOriginalMessage(), e);
@@ -109,8 +123,41 @@ public final class MeterDefinitions {
         require(!json.has(VERBATIM) || json.get(VERBATIM).isBoolean(), "'verbatim' must be true or false");
         Aggregate aggregate = json.has("aggregate") ? aggregate(text(json, "aggregate")) : Aggregate.SUM;
         Meter meter = Meter.of(text(json, "name"), aggregate);
+        boolean isLevel = aggregate == Aggregate.LEVEL;
+        require(
+                isLevel || !(json.has("key") || json.has("expires")),
+                "'key' and 'expires' need \"aggregate\": \"level\"");
+        require(!isLevel || json.has("key"), "a level needs a 'key': the field that says what runs, such as vm_id");
         return new MeterDefinition(
-                meter, text(json, "type"), json.has("value") ? text(json, "value") : "value", dimensions(json, meter));
+                meter,
+                text(json, "type"),
+                json.has("value") ? text(json, "value") : "value",
+                dimensions(json, meter),
+                conditions(json.path("where")),
+                isLevel ? text(json, "key") : null,
+                json.has("expires") ? expiry(text(json, "expires")) : null);
+    }
+
+    private static Duration expiry(String text) {
+        return Duration.ofSeconds(Rules.expirySeconds(Durations.parse(text)));
+    }
+
+    private static Map<String, Set<String>> conditions(JsonNode where) {
+        require(where.isMissingNode() || where.isObject(), "'where' must be an object, such as {\"region\": \"eu\"}");
+        Map<String, Set<String>> byField = new TreeMap<>();
+        where.forEachEntry((field, wanted) -> {
+            List<JsonNode> choices = wanted.isArray() ? wanted.valueStream().toList() : List.of(wanted);
+            require(
+                    !choices.isEmpty() && choices.stream().allMatch(each -> each.isValueNode() && !each.isNull()),
+                    "in 'where', '" + field + "' must have a text, a number, true or false, or a list of those");
+            byField.put(
+                    field,
+                    choices.stream()
+                            .map(each -> Objects.requireNonNull(
+                                    Labels.value(each.isNumber() ? each.decimalValue() : each.asText())))
+                            .collect(Collectors.toUnmodifiableSet()));
+        });
+        return byField;
     }
 
     private static List<String> dimensions(JsonNode json, Meter meter) {

@@ -2,6 +2,7 @@ package dev.switchyard.core.worker;
 
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.rows.KeyWriter;
+import dev.switchyard.core.rows.LevelChange;
 import dev.switchyard.core.rows.RowState;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.job.Meter;
@@ -11,6 +12,7 @@ import dev.switchyard.job.internal.Rules;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Encoder;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -89,7 +91,7 @@ final class MeterSink implements Meters {
 
     @Override
     public void add(Meter meter, @Nullable BigDecimal value) {
-        Rules.takesMembers(meter, false);
+        Rules.takes(meter, "add");
         checked(value);
         if (meter.aggregate() != Aggregate.SUM || !addsByNumber(meter, amount)) {
             state.set(1, amount).declared(spell(meter, null));
@@ -99,10 +101,19 @@ final class MeterSink implements Meters {
 
     @Override
     public void addDistinct(Meter meter, @Nullable Object member) {
-        Rules.takesMembers(meter, true);
+        Rules.takes(meter, "addDistinct");
         String text = Labels.value(member);
         spell(meter, text);
         addByName(state.set(1, text == null ? amount.setAbsent() : amount.set(0, 0)));
+    }
+
+    @Override
+    public void setLevel(Meter meter, @Nullable Object key, @Nullable BigDecimal value, @Nullable Duration expires) {
+        Rules.takes(meter, "setLevel");
+        long expiresS = Rules.expirySeconds(expires);
+        String text = value == null ? null : Labels.value(key);
+        spell(meter, text == null ? null : LevelChange.member(event.timeNanos(), expiresS, text));
+        addByName(state.set(1, checked(text == null ? null : value)));
     }
 
     private void spell(String meter) {

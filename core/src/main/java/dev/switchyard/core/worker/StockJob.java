@@ -7,6 +7,8 @@ import dev.switchyard.protocol.Amount;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,15 @@ public final class StockJob implements Job {
             throw new IllegalArgumentException("scale must be a decimal number, not '" + text + "'", e);
         }
         throw new IllegalArgumentException("scale may have " + Amount.MAX_DIGITS + " digits on each side of the point");
+    }
+
+    @Override
+    public Set<String> levels() {
+        return definitions.values().stream()
+                .flatMap(List::stream)
+                .filter(definition -> definition.key() != null)
+                .map(definition -> definition.meter().name())
+                .collect(Collectors.toSet());
     }
 
     /** Then a computation needs neither {@link #process} nor any column but series, times and amounts. */

@@ -2,6 +2,8 @@ package dev.switchyard.core.worker;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.timeline.Lane;
 import java.time.Instant;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param crashes how often the process has died or hung, with this build, while the node stayed up
  * @param stuck the events that the job cannot get past, at most one a log
  * @param busyShare the share of the last few seconds that its busiest thread spent computing, 0 to 1
+ * @param levels those that the build defines, in order, once it is ready
  */
 public record WorkerReport(
         Lane lane,
@@ -24,7 +27,22 @@ public record WorkerReport(
         @Nullable String loadError,
         int crashes,
         List<Stuck> stuck,
-        double busyShare) {
+        double busyShare,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> levels) {
+
+    public WorkerReport(
+            Lane lane,
+            String build,
+            boolean ready,
+            @Nullable String loadError,
+            int crashes,
+            List<Stuck> stuck,
+            double busyShare) {
+        this(lane, build, ready, loadError, crashes, stuck, busyShare, List.of());
+    }
+
     /**
      * An event on which the job throws, hangs or runs out of memory. Its names are empty if no event is known.
      *

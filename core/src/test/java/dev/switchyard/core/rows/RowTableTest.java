@@ -35,13 +35,16 @@ class RowTableTest {
     private record Addition(Series series, @Nullable BigDecimal value, long timeNanos) {
         void writeTo(Encoder out) {
             boolean distinct = series.aggregate == Aggregate.DISTINCT;
-            String member = distinct && value != null ? memberOf(value) : null;
+            boolean level = series.aggregate == Aggregate.LEVEL;
+            String member = value == null
+                    ? null
+                    : distinct ? memberOf(value) : level ? LevelChange.member(timeNanos, 0, "key") : null;
             RowKey key = new RowKey(series.meter, series.aggregate, new TreeMap<>(series.dimensions), member);
             Amount amount = value == null ? new Amount() : new Amount().set(distinct ? BigDecimal.ZERO : value);
             new RowState()
                     .set(1, amount)
                     .at(series.aggregate == Aggregate.LATEST && value != null ? timeNanos : 0)
-                    .declared(true)
+                    .declared(!level)
                     .write(out.putRaw(key.seriesOf(series.tenant)));
         }
     }
@@ -160,6 +163,7 @@ class RowTableTest {
         return switch (aggregate) {
             case SUM -> values.reduce(BigDecimal.ZERO, BigDecimal::add);
             case MAX, LATEST -> values.max(naturalOrder()).orElse(null);
+            case LEVEL -> null;
             case MIN -> values.min(naturalOrder()).orElse(null);
             case DISTINCT ->
                 BigDecimal.valueOf(values.map(RowTableTest::memberOf).distinct().count());

@@ -47,7 +47,8 @@ class EpochJsonTest {
                     order,
                     number < 9 ? null : new LogCount(12, 4_000_000_009L),
                     number < 20 ? null : 2,
-                    number % 3 == 0));
+                    number % 3 == 0,
+                    number % 7 == 0 ? new LevelMeters("v2", "v2-b4", 4_000_000_001L, List.of("vcpu_seconds")) : null));
         }
         assertThat(epochs).allMatch(epoch -> EpochJson.epoch(Json.encode(epoch)).equals(epoch));
         assertThat(List.of(Routing.EMPTY, new Routing(epochs)))

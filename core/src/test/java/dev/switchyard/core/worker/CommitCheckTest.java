@@ -15,6 +15,7 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -31,6 +32,8 @@ class CommitCheckTest {
             Meter meter = Meter.of("é", aggregate).by("n", event.attribute("n"));
             if (aggregate == Aggregate.DISTINCT) {
                 meters.addDistinct(meter, value);
+            } else if (aggregate == Aggregate.LEVEL) {
+                meters.setLevel(meter, event.id(), value, Duration.ofHours(1));
             } else {
                 meters.add(meter, value);
             }

@@ -60,6 +60,32 @@ class MetersTest {
     }
 
     @Test
+    void whereTakesOnlyEventsWithOneOfTheValuesInEachOfItsFields() {
+        Job job = defined("[{'name':'s','type':'t','where':{'n.tier':['a',2.50],'paid':true}}]");
+        List<Sample> events = Stream.of(
+                        "{'n':{'tier':'a'},'paid':true}",
+                        "{'n':{'tier':'2.5'},'paid':'true'}",
+                        "{'n':{'tier':'b'},'paid':true}",
+                        "{'n':{'tier':'a'}}",
+                        "{'n':{'tier':['a']},'paid':true}")
+                .map(data -> event("t", 0, BigDecimal.ONE, data))
+                .toList();
+        assertThat(shown(job, events)).containsExactly("s sum {} 2 0 2");
+    }
+
+    @Test
+    void anEventWithNoKeyOrNoAmountCountsInALevelAsWithoutValue() {
+        Job job = defined("[{'name':'vcpus','type':'vm','aggregate':'level','key':'id'},{'name':'n','type':'t'}]");
+        List<Sample> events = List.of(
+                event("vm", 0, BigDecimal.ONE, "{'id':'a'}"),
+                event("vm", 1, BigDecimal.ZERO, "{'id':7}"),
+                event("vm", 2, null, "{'id':'a'}"),
+                event("vm", 3, BigDecimal.ONE, "{'id':null}"));
+        assertThat(shown(job, events)).containsExactly("vcpus level {} 4 2 null");
+        assertThat(job.levels()).containsExactly("vcpus");
+    }
+
+    @Test
     void noDataStopsTheStockJobOrMergesTwoValues() {
         Job job = defined("""
                 [{'name':'d','type':'t','value':'x','aggregate':'distinct'},
@@ -138,7 +164,14 @@ class MetersTest {
                 "[] [] | not JSON",
                 "[{'name':'a'}] | definition 1: 'type' must be given",
                 "[{'name':'a','type':'t','agregate':'max'}] | 'agregate' is none of",
-                "[{'name':'a','type':'t','aggregate':'avg'}] | 'avg' is none of [sum, max, min, latest, distinct]",
+                "[{'name':'a','type':'t','aggregate':'avg'}] | 'avg' is none of [sum, max, min, latest, distinct, level]",
+                "[{'name':'a','type':'t','aggregate':'level'}] | a level needs a 'key'",
+                "[{'name':'a','type':'t','key':'vm'}] | 'key' and 'expires' need",
+                "[{'name':'a','type':'t','aggregate':'level','key':'vm','expires':'0s'}] | from 1s to 3650d",
+                "[{'name':'a','type':'t','aggregate':'level','key':'vm','expires':'1M'}] | months or minutes",
+                "[{'name':'a','type':'t','where':'region=eu'}] | 'where' must be an object",
+                "[{'name':'a','type':'t','where':{'tier':[]}}] | 'tier' must have a text",
+                "[{'name':'a','type':'t','where':{'size':{'gt':4}}}] | 'size' must have a text",
                 "[{'name':'a','type':'t','by':'region'}] | 'by' must be a list",
                 "[{'name':'a','type':'t','by':['1','2','3','4','5','6','7','8','9']}] | at most 8 dimensions",
                 "[{'name':'a','type':'t'},{'name':'a','type':'t'}] | definition 2: 'a' is already defined"

@@ -5,6 +5,7 @@ import dev.switchyard.job.Job;
 import dev.switchyard.job.Meter;
 import dev.switchyard.job.Meters;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -17,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 public final class JobCall implements Event, Meters {
     public static final String LATE_USE = "the job used an event or its meters after process had returned";
 
+    private final Job job;
     private final Event event;
     private final Meters meters;
     private final Consumer<IllegalStateException> onLateUse;
     private boolean returned;
     private boolean readMissingValue;
 
-    private JobCall(Event event, Meters meters, Consumer<IllegalStateException> onLateUse) {
+    private JobCall(Job job, Event event, Meters meters, Consumer<IllegalStateException> onLateUse) {
+        this.job = job;
         this.event = event;
         this.meters = meters;
         this.onLateUse = onLateUse;
@@ -31,7 +34,7 @@ public final class JobCall implements Event, Meters {
 
     /** The listener hears of a late use even if the job swallows the exception, as a future would. */
     public static void run(Job job, Event event, Meters meters, Consumer<IllegalStateException> onLateUse) {
-        JobCall call = new JobCall(event, meters, onLateUse);
+        JobCall call = new JobCall(job, event, meters, onLateUse);
         try {
             job.process(call, call);
         } finally {
@@ -136,5 +139,16 @@ public final class JobCall implements Event, Meters {
     @Override
     public synchronized void addDistinct(Meter meter, @Nullable Object member) {
         meters().addDistinct(meter, member);
+    }
+
+    @Override
+    public synchronized void setLevel(
+            Meter meter, @Nullable Object key, @Nullable BigDecimal amount, @Nullable Duration expires) {
+        Meters open = meters();
+        if (!job.levels().contains(meter.name())) {
+            throw new IllegalArgumentException(
+                    "the job sets the level " + meter.name() + ", so its levels() must name that");
+        }
+        open.setLevel(meter, key, unlessMissing(amount), expires);
     }
 }

@@ -1,13 +1,15 @@
 package dev.switchyard.job.internal;
 
-import dev.switchyard.job.Aggregate;
 import dev.switchyard.job.Meter;
 import dev.switchyard.job.Meters;
 import java.math.BigDecimal;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** What a worker and the test kit both demand of a job's additions. Each check throws {@link IllegalArgumentException}. */
 public final class Rules {
     private static final int MAX_DIGITS = 100;
+    private static final Duration LONGEST_EXPIRY = Duration.ofDays(3650);
 
     private Rules() {}
 
@@ -20,11 +22,29 @@ public final class Rules {
         return amount;
     }
 
-    public static void takesMembers(Meter meter, boolean members) {
-        if ((meter.aggregate() == Aggregate.DISTINCT) != members) {
-            throw new IllegalArgumentException("the " + meter.aggregate() + " meter " + meter.name() + " takes "
-                    + (members ? "add" : "addDistinct"));
+    /** @param call the method of {@link Meters} that was given the meter */
+    public static void takes(Meter meter, String call) {
+        String right = switch (meter.aggregate()) {
+            case SUM, MAX, MIN, LATEST -> "add";
+            case DISTINCT -> "addDistinct";
+            case LEVEL -> "setLevel";
+        };
+        if (!right.equals(call)) {
+            throw new IllegalArgumentException(
+                    "the " + meter.aggregate() + " meter " + meter.name() + " takes " + right);
         }
+    }
+
+    /** 0 for a level that never expires. */
+    public static long expirySeconds(@Nullable Duration expires) {
+        if (expires == null) {
+            return 0;
+        }
+        if (expires.toNanosPart() != 0 || expires.toSeconds() < 1 || expires.compareTo(LONGEST_EXPIRY) > 0) {
+            throw new IllegalArgumentException(
+                    "a level expires after whole seconds, from 1s to " + LONGEST_EXPIRY.toDays() + "d");
+        }
+        return expires.toSeconds();
     }
 
     public static void rowsOfOneEvent(int rows) {

@@ -8,6 +8,7 @@ import dev.switchyard.job.internal.JobCall;
 import dev.switchyard.job.internal.Labels;
 import dev.switchyard.job.internal.Rules;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -49,14 +50,25 @@ final class Additions implements Meters {
 
     @Override
     public void add(Meter meter, @Nullable BigDecimal amount) {
-        Rules.takesMembers(meter, false);
-        added.add(
-                new Addition(event.tenant(), meter, event.time(), amount == null ? null : Rules.amount(amount), null));
+        Rules.takes(meter, "add");
+        added.add(new Addition(
+                event.tenant(), meter, event.time(), amount == null ? null : Rules.amount(amount), null, 0));
     }
 
     @Override
     public void addDistinct(Meter meter, @Nullable Object member) {
-        Rules.takesMembers(meter, true);
-        added.add(new Addition(event.tenant(), meter, event.time(), null, Labels.value(member)));
+        Rules.takes(meter, "addDistinct");
+        added.add(new Addition(event.tenant(), meter, event.time(), null, Labels.value(member), 0));
+    }
+
+    @Override
+    public void setLevel(Meter meter, @Nullable Object key, @Nullable BigDecimal amount, @Nullable Duration expires) {
+        Rules.takes(meter, "setLevel");
+        long expiresS = Rules.expirySeconds(expires);
+        String text = Labels.value(key);
+        added.add(
+                text == null || amount == null
+                        ? new Addition(event.tenant(), meter, event.time(), null, null, 0)
+                        : new Addition(event.tenant(), meter, event.time(), Rules.amount(amount), text, expiresS));
     }
 }

@@ -2,6 +2,7 @@ package dev.switchyard.job.testing;
 
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +53,15 @@ public final class JobTester {
 
     /** The totals of a window with these accepted events, by tenant and meter. What the job throws is passed on. */
     public List<MeterTotal> run(List<? extends Event> events) {
+        return Addition.totals(additions(events), null);
+    }
+
+    /** As {@link #run}, and each level has its value for the span that ends then. */
+    public List<MeterTotal> runUntil(Instant end, Event... events) {
+        return Addition.totals(additions(List.of(events)), end);
+    }
+
+    private List<Addition> additions(List<? extends Event> events) {
         Job job = start();
         List<Addition> all = new ArrayList<>();
         for (Event event : events) {
@@ -60,7 +70,7 @@ public final class JobTester {
             requireSame(event, added, Additions.of(start(), event));
             all.addAll(added);
         }
-        return Addition.totals(all);
+        return all;
     }
 
     private Job start() {
@@ -70,8 +80,8 @@ public final class JobTester {
     }
 
     private static void requireSame(Event event, List<Addition> added, List<Addition> replayed) {
-        List<MeterTotal> first = Addition.totals(added);
-        List<MeterTotal> again = Addition.totals(replayed);
+        List<MeterTotal> first = Addition.totals(added, event.time().plusSeconds(1));
+        List<MeterTotal> again = Addition.totals(replayed, event.time().plusSeconds(1));
         if (!first.equals(again)) {
             throw new AssertionError("the job depends on more than the event and its settings: for " + event
                     + " it added " + first + ", and on a replay " + again);

@@ -3,12 +3,16 @@ package dev.switchyard.job.testing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.Meter;
+import dev.switchyard.job.Meters;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -42,6 +46,38 @@ class JobTesterTest {
         assertThatThrownBy(
                         () -> JobTester.of(firstTenantIsFree).run(TestEvent.of("a", "m", 1), TestEvent.of("b", "m", 1)))
                 .hasMessageContaining("depends on more than the event");
+    }
+
+    @Test
+    void aLevelIsBilledUntilItsKeysNextEventItsExpiryOrTheEnd() {
+        Meter vcpus = Meter.level("vcpus");
+        Job job = new Job() {
+            @Override
+            public Set<String> levels() {
+                return Set.of("vcpus");
+            }
+
+            @Override
+            public void process(Event event, Meters meters) {
+                meters.setLevel(vcpus, event.meter(), event.value(), Duration.ofSeconds(60));
+            }
+        };
+        Instant start = Instant.parse("2027-01-04T10:00:00Z");
+        assertThat(JobTester.of(() -> job)
+                        .runUntil(
+                                start.plusSeconds(100),
+                                TestEvent.of("a", "vm-1", 8).withTime(start),
+                                TestEvent.of("a", "vm-1", 2).withTime(start),
+                                TestEvent.of("a", "vm-1", 1).withTime(start.plusSeconds(10)),
+                                TestEvent.of("a", "vm-2", 1000).withTime(start.plusSeconds(99))))
+                .containsExactly(MeterTotal.of("a", vcpus, 4, "1080"));
+    }
+
+    @Test
+    void aJobMustNameTheLevelsThatItSets() {
+        Job job = (event, meters) -> meters.setLevel(Meter.level("vcpus"), "vm-1", event.value());
+        assertThatThrownBy(() -> JobTester.of(() -> job).run(TestEvent.of("a", "vm", 1)))
+                .hasMessageContaining("levels() must name");
     }
 
     @Test

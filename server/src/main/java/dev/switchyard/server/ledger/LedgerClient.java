@@ -6,6 +6,7 @@ import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowView;
+import dev.switchyard.core.level.LevelQuery;
 import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Window;
@@ -31,6 +32,9 @@ public interface LedgerClient {
 
     /** Its position may be 0 if the tenant has no adjustment in the {@code adjusted} windows, which saves asking for them. */
     CompletableFuture<InvoiceStanding> invoiceStanding(String tenant, List<WindowRun> runs, List<WindowRun> adjusted);
+
+    /** Empty if no build has ever defined a level. */
+    CompletableFuture<Optional<LevelQuery.Answer>> levels(LevelQuery query);
 
     /** With this cluster's corrections. It fails while a restore is awaited. */
     CompletableFuture<History> history();

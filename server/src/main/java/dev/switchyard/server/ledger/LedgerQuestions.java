@@ -7,6 +7,7 @@ import dev.switchyard.core.ledger.Quick;
 import dev.switchyard.core.ledger.ShardReport;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowScan;
+import dev.switchyard.core.level.LevelQuery;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Bytes;
@@ -54,6 +55,7 @@ public final class LedgerQuestions {
         serve(peerPort, LedgerWire.NEXT_PAGE, in -> nextPage(in.getFixed()));
         serve(peerPort, LedgerWire.CHANGES, in -> changes(in.getJson(ChangesQuery.class)));
         serve(peerPort, LedgerWire.OWNERS, in -> owners(in.getJson(Window.class)));
+        serve(peerPort, LedgerWire.LEVELS, in -> levels(in.getJson(LevelQuery.class)));
         serve(peerPort, LedgerWire.TRAFFIC, in -> json(LedgerReads::traffic));
         serve(peerPort, LedgerWire.SUMMARY, in -> json(LedgerReads::summary));
         serve(
@@ -147,6 +149,16 @@ public final class LedgerQuestions {
                                 && !reads.changes(query.afterPosition(), 1).isEmpty(),
                         query.waitMs());
         return ForeignPosition.refusedIn(page, query.afterPosition(), LedgerReads::position);
+    }
+
+    private static Question levels(LevelQuery query) {
+        return Question.inTwoParts(
+                        reads -> {
+                            Supplier<Optional<LevelQuery.Answer>> answer = reads.levelsLater(query);
+                            return () -> answer.get().map(Json::encode).orElse(Bytes.EMPTY);
+                        },
+                        threads -> threads.of(query.rows()))
+                .after(null);
     }
 
     private static Question backupFrames(long afterPosition, long throughPosition) {

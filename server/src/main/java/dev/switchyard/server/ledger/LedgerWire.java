@@ -51,6 +51,7 @@ final class LedgerWire {
     static final int INVOICE_STANDING = 90;
     static final int TENANT_STANDING = 171;
     static final int TICK_AFTER = 95;
+    static final int LEVELS = 187;
 
     record WindowsQuery(Window first, int count, Selection rows, long waitMs, boolean manyPages, boolean summed) {
         /** Not as JSON, which would be a tenth of a tenant's read. */

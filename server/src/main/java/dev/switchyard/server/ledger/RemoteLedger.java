@@ -10,6 +10,7 @@ import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowView;
+import dev.switchyard.core.level.LevelQuery;
 import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Epoch;
@@ -158,6 +159,15 @@ public final class RemoteLedger implements LedgerClient {
                 .thenCombine(
                         adjustments().cut(),
                         (history, cut) -> history.orElseThrow().with(Era.Corrections.of(cut)));
+    }
+
+    @Override
+    public CompletableFuture<Optional<LevelQuery.Answer>> levels(LevelQuery query) {
+        return calls.call(
+                GroupId.LEDGER,
+                LedgerWire.LEVELS,
+                out -> out.putJson(query),
+                reply -> reply.isEmpty() ? Optional.empty() : Optional.of(Json.decode(reply, LevelQuery.Answer.class)));
     }
 
     public RemoteAdjustments adjustments() {

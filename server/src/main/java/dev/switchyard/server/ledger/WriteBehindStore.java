@@ -80,6 +80,21 @@ final class WriteBehindStore implements SealedStore, AutoCloseable {
     }
 
     @Override
+    public @Nullable Bytes firstHeaderFrom(Window window) {
+        TreeMap<Window, Bytes> headers = new TreeMap<>();
+        unstored.forEach((each, held) -> headers.put(each, held.header));
+        Bytes stored = store.firstHeaderFrom(window);
+        if (stored != null) {
+            headers.put(WindowHeader.read(new Decoder(stored)).window(), stored);
+        }
+        return headers.tailMap(window).entrySet().stream()
+                .filter(each -> each.getKey().sizeS() == window.sizeS())
+                .map(Map.Entry::getValue)
+                .findFirst()
+                .orElse(null);
+    }
+
+    @Override
     public List<Bytes> headersAfter(long position, int limit) {
         TreeMap<Long, Bytes> headers = new TreeMap<>();
         unstored.values().forEach(held -> headers.put(held.position, held.header));

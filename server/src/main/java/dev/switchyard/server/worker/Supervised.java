@@ -251,7 +251,8 @@ final class Supervised implements LaneWorker {
                 running == null ? loadError : null,
                 crashes.get(),
                 stuckOnceForEachCause(),
-                busyShare);
+                busyShare,
+                running == null ? List.of() : running.levels());
     }
 
     /** A process that dies takes the runs of all partitions with it. */

@@ -13,6 +13,7 @@ import dev.switchyard.core.worker.CommitCheck;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.runtime.ChildProcesses;
@@ -67,6 +68,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
     private final AtomicInteger silentLooks = new AtomicInteger();
     private final Thread writer;
     private volatile @Nullable String loadError;
+    private volatile List<String> levels = List.of();
     private volatile double busyShare;
     private volatile boolean ended;
     private boolean usedLate;
@@ -94,6 +96,11 @@ public final class WorkerProcess implements Worker, AutoCloseable {
     /** Fails if the build cannot be loaded, or the process dies first. */
     public CompletableFuture<Void> ready() {
         return ready;
+    }
+
+    /** Those that its job defines, once it is ready. */
+    List<String> levels() {
+        return levels;
     }
 
     public boolean isReady() {
@@ -286,6 +293,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
     private void receive(Message message) throws IOException {
         Run run = runs.get(message.attempt());
         switch (message.kind()) {
+            case LEVELS -> levels = new Decoder(message.body()).getList(Decoder::getString);
             case READY -> {
                 pipe.sendThrough(
                         SharedBuffer.adopt(Path.of(new String(message.body().array(), UTF_8))));

@@ -7,6 +7,7 @@ import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.Totals;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.ledger.reply.WindowView;
+import dev.switchyard.core.level.HeapCheckpoints;
 import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.core.timeline.Epoch;
@@ -16,6 +17,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
+import dev.switchyard.server.api.reads.ReadServices;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.control.ControlClient;
@@ -52,7 +54,12 @@ final class FakeNode implements AutoCloseable {
     final HttpApi api;
     final HeapFiles files = new HeapFiles();
     final MemoryBudget memory = new MemoryBudget(64 << 20, System::currentTimeMillis);
-    final RowReads reads = new RowReads(fake(LedgerClient.class), files, memory.account(MemoryBudget.Use.REPLIES));
+    final RowReads reads = new RowReads(new ReadServices(
+            fake(LedgerClient.class),
+            SETTINGS,
+            new HeapCheckpoints(),
+            files,
+            memory.account(MemoryBudget.Use.REPLIES)));
     final Turnstile turnstile = new Turnstile(64 << 20, () -> Pressure.NONE);
     final int port;
     final SenderLoops senders = new SenderLoops(0);

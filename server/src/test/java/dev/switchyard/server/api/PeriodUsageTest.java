@@ -157,7 +157,7 @@ class PeriodUsageTest {
                 .isFalse();
 
         Instant backedUp = Instant.parse("2027-01-02T03:04:05Z");
-        node.answer("invoiceStanding", new InvoiceStanding(1, true, null, List.of(), backedUp));
+        node.answer("invoiceStanding", new InvoiceStanding(1, true, null, List.of()).lackingCorrectionsAfter(backedUp));
 
         assertThat(client.get(USAGE + span)
                         .json()

@@ -137,6 +137,10 @@ public final class Books {
                                         Window.containing(sizeS, each.event().timeS()))));
     }
 
+    boolean hasLevels() {
+        return recipes.decisions().builds.anyHas("gauges") || (restoredFrom != null && restoredFrom.books.hasLevels());
+    }
+
     boolean isInBackup(Window window) {
         return restoredFrom != null && restoredFrom.holds(window);
     }

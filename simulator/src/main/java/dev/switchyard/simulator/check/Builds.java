@@ -92,6 +92,12 @@ final class Builds {
                 .forEach(each -> each.missed = sealed.get());
     }
 
+    boolean anyHas(String setting) {
+        return ran.values().stream()
+                .flatMap(List::stream)
+                .anyMatch(build -> build.settings().containsKey(setting));
+    }
+
     long newestSince(String version) {
         return newestSince.getOrDefault(version, 0L);
     }

@@ -53,6 +53,11 @@ final class Expected {
             return new Sum(1, value == null ? 1 : 0, value, value == null ? 0 : timeNanos);
         }
 
+        /** A level's rows give no value. {@link LevelsAreIntegrals} checks that of a span. */
+        Sum shownAs(Aggregate aggregate) {
+            return new Sum(count, withoutValue, aggregate == Aggregate.LEVEL ? null : value, 0);
+        }
+
         Sum plus(Sum other, Aggregate aggregate) {
             Sum kept = value == null ? other : other.value == null ? this : merge(aggregate, value, other.value, other);
             return new Sum(count + other.count, withoutValue + other.withoutValue, kept.value, kept.timeNanos);
@@ -62,7 +67,7 @@ final class Expected {
             return switch (aggregate) {
                 case SUM -> one(own.add(others), 0);
                 case MAX, DISTINCT -> one(own.max(others), 0);
-                case MIN -> one(own.min(others), 0);
+                case MIN, LEVEL -> one(own.min(others), 0);
                 case LATEST ->
                     timeNanos == other.timeNanos
                             ? one(own.max(others), timeNanos)
@@ -134,7 +139,7 @@ final class Expected {
         Map<Series, Sum> shown = new HashMap<>();
         rows.forEach((series, sum) -> shown.merge(
                 new Series(series.tenant, series.meter, series.aggregate, series.dimensions, null),
-                new Sum(sum.count, sum.withoutValue, sum.value, 0),
+                sum.shownAs(series.aggregate),
                 (one, other) -> one.plus(other, Aggregate.SUM)));
         return shown;
     }
@@ -212,5 +217,9 @@ final class Expected {
         added.put(
                 new Series(name.tenant(), "gauge", Aggregate.DISTINCT, bySource, name.meter()),
                 Sum.one(BigDecimal.ONE, 0));
+        int hash = name.id().hashCode();
+        BigDecimal level = hash % 4 == 0 ? BigDecimal.ZERO : value;
+        String change = level == null ? null : event.timeNanos() + (hash % 3 == 0 ? " 5 " : " 0 ") + name.meter();
+        added.put(new Series(name.tenant(), "running", Aggregate.LEVEL, bySource, change), Sum.one(level, 0));
     }
 }

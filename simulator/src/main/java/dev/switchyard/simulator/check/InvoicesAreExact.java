@@ -25,6 +25,7 @@ public final class InvoicesAreExact {
 
     private final Books books;
     private int checked;
+    private int checkedLevels;
 
     InvoicesAreExact(Books books) {
         this.books = books;
@@ -32,6 +33,11 @@ public final class InvoicesAreExact {
 
     public int checked() {
         return checked;
+    }
+
+    /** How many invoices had levels whose values were beyond doubt. */
+    public int checkedLevels() {
+        return checkedLevels;
     }
 
     public void read(Invoice invoice, During read) {
@@ -42,6 +48,9 @@ public final class InvoicesAreExact {
                     "%s passes for complete, but has lost events of %s with an earlier cluster",
                     window,
                     invoice.tenant);
+        }
+        if (books.hasLevels() && LevelsAreIntegrals.check(books, invoice, windows, read)) {
+            checkedLevels++;
         }
         Map<Expected.Series, Expected.Sum> rows =
                 invoice.rows.stream().collect(Collectors.toMap(Expected.Series::of, Expected.Sum::of));

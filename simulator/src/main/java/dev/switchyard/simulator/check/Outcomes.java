@@ -79,7 +79,7 @@ record Outcomes(Map<Series, Set<Sum>> rows) {
                 .filter(series -> !shown.of(series).isEmpty())
                 .filter(series -> shown.of(series).stream()
                         .map(Outcomes::normal)
-                        .noneMatch(normal(invoice.getOrDefault(series, ABSENT))::equals))
+                        .noneMatch(normal(invoice.getOrDefault(series, ABSENT).shownAs(series.aggregate()))::equals))
                 .map(series -> series + " is " + invoice.get(series) + ", not "
                         + shown.of(series).stream()
                                 .map(Sum::toString)
@@ -94,9 +94,7 @@ record Outcomes(Map<Series, Set<Sum>> rows) {
         Map<Series, Set<Sum>> shown = new HashMap<>();
         rows.forEach((series, sums) -> shown.merge(
                 new Series(series.tenant(), series.meter(), series.aggregate(), series.dimensions(), null),
-                sums.stream()
-                        .map(sum -> new Sum(sum.count(), sum.withoutValue(), sum.value(), 0))
-                        .collect(Collectors.toSet()),
+                sums.stream().map(sum -> sum.shownAs(series.aggregate())).collect(Collectors.toSet()),
                 (some, others) -> added(some, others, Aggregate.SUM)));
         return new Outcomes(shown);
     }

@@ -28,6 +28,9 @@ record Recipes(Decisions decisions) {
         Epoch epoch = decisions.epochOf(window);
         String owner = epoch.owner(Partitioner.bucket(event.identity().tenant()));
         Set<Map<String, String>> own = ownersJobs(owner, window, byMs);
+        if (isRetired(owner)) {
+            decisions.bases().forEach(base -> own.addAll(decisions.builds.jobsOf(base, null)));
+        }
         GuardTerms guard = epoch.guard();
         if (guard == null || !guard.candidate().equals(owner)) {
             return billed(event, own);
@@ -42,6 +45,11 @@ record Recipes(Decisions decisions) {
         }
         return base.where(series -> !guard.expectDiff().contains(series.meter()))
                 .plus(either.where(series -> guard.expectDiff().contains(series.meter())));
+    }
+
+    /** Those that may have computed the tenant's events that came in time. */
+    Set<Map<String, String>> ownersJobsFor(String tenant, Window window, long byMs) {
+        return ownersJobs(decisions.epochOf(window).owner(Partitioner.bucket(tenant)), window, byMs);
     }
 
     /** Its builds from the window's last recompute on, and those that stand in for them. */
@@ -61,9 +69,7 @@ record Recipes(Decisions decisions) {
         recomputes(owner, window)
                 .flatMap(each -> Stream.ofNullable(each.order.like()))
                 .forEach(model -> jobs.addAll(decisions.builds.jobsOf(model, null)));
-        if (isRetired(owner)) {
-            decisions.bases().forEach(base -> jobs.addAll(decisions.builds.jobsOf(base, null)));
-        }
+
         return jobs;
     }
 

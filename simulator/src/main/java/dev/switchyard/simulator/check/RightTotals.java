@@ -3,8 +3,10 @@ package dev.switchyard.simulator.check;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,13 +85,31 @@ record RightTotals(
         return (base == null ? Outcomes.EMPTY : base.backfillsAlone(window)).plus(backfills(window, null));
     }
 
-    /** What this cluster has accepted. */
-    private Outcomes own(Window window) {
-        Map<String, String> job = restated.stream()
+    /** Any of which may speak for the window, or for a part that stands for it. */
+    Set<Map<String, String>> jobs(Window window) {
+        Map<String, String> job = restatedWith(window);
+        if (base != null && books.isInBackup(window)) {
+            return job == null ? base.jobs(window) : Set.of(job);
+        }
+        Set<Map<String, String>> jobs =
+                new HashSet<>(job == null ? books.recipes.ownersJobsFor(tenant, window, recomputedByMs) : Set.of(job));
+        if (base != null && books.isIncomplete.test(window)) {
+            books.parts(window).forEach(part -> jobs.addAll(jobs(part)));
+        }
+        return jobs;
+    }
+
+    private @Nullable Map<String, String> restatedWith(Window window) {
+        return restated.stream()
                 .filter(each -> Restatements.holds(each.span(), window))
                 .reduce((older, newer) -> newer)
                 .map(Restatements.Applied::job)
                 .orElse(null);
+    }
+
+    /** What this cluster has accepted. */
+    private Outcomes own(Window window) {
+        Map<String, String> job = restatedWith(window);
         Outcomes inTime = job == null
                 ? books.sealedRows(window, tenant)
                 : Outcomes.exactly(Expected.rowsOf(books.eventsOf(window, tenant), job));

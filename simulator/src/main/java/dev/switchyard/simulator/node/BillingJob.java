@@ -6,7 +6,9 @@ import dev.switchyard.job.Job;
 import dev.switchyard.job.Meter;
 import dev.switchyard.job.Meters;
 import java.math.BigDecimal;
+import java.time.Duration;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The stock job, with more settings: {@code users} counts sources as distinct users under that spelling, {@code surcharge_on} bills 10 more for each event whose id starts so,
@@ -30,6 +32,15 @@ public final class BillingJob implements Job {
         settings = given;
         String scale = given.get("scale");
         stock.configure(scale == null ? Map.of() : Map.of("scale", scale));
+    }
+
+    @Override
+    public Set<String> levels() {
+        return levelsOf(settings);
+    }
+
+    static Set<String> levelsOf(Map<String, String> settings) {
+        return settings.containsKey("gauges") ? Set.of("running") : Set.of();
     }
 
     @Override
@@ -65,5 +76,11 @@ public final class BillingJob implements Job {
         meters.add(Meter.min("gauge"), value);
         meters.add(Meter.latest("gauge"), value);
         meters.addDistinct(Meter.distinct("gauge").by("source", event.source()), event.meter());
+        int hash = event.id().hashCode();
+        meters.setLevel(
+                Meter.level("running").by("source", event.source()),
+                event.meter(),
+                hash % 4 == 0 ? BigDecimal.ZERO : value,
+                hash % 3 == 0 ? Duration.ofSeconds(5) : null);
     }
 }

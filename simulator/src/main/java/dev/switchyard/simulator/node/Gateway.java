@@ -3,6 +3,7 @@ package dev.switchyard.simulator.node;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.level.HeapCheckpoints;
 import dev.switchyard.core.restate.Mender;
 import dev.switchyard.core.restate.RestateHost;
 import dev.switchyard.core.spill.HeapFiles;
@@ -11,6 +12,7 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.api.reads.AdjustedRowsRoute;
+import dev.switchyard.server.api.reads.ReadServices;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.api.reads.UsageRoute;
 import dev.switchyard.server.audit.BacklogRoute;
@@ -67,9 +69,12 @@ final class Gateway {
         Readers readers = new Readers(atOnce, atOnce);
         RemoteLedger ledger = new RemoteLedger(settings, calls, readers);
         RowReads reads = new RowReads(
-                ledger,
-                new HeapFiles(),
-                new MemoryBudget(4L << 30, world::nowMs).account(MemoryBudget.Use.REPLIES),
+                new ReadServices(
+                        ledger,
+                        settings,
+                        new HeapCheckpoints(),
+                        new HeapFiles(),
+                        new MemoryBudget(4L << 30, world::nowMs).account(MemoryBudget.Use.REPLIES)),
                 readers);
         RemoteRestating restating = new RemoteRestating(
                 settings, link(), ledger, calls, atOnce, world.oneOf(LIMITS), new RemoteRestating.Caller() {
@@ -84,7 +89,7 @@ final class Gateway {
                     }
                 });
         routes.addAll(new UsageRoute(settings, ledger, reads, node::timeline).routes());
-        routes.add(new AdjustedRowsRoute(ledger, settings).route(reads));
+        routes.addAll(new AdjustedRowsRoute(ledger, settings).routes(reads));
         routes.add(BacklogRoute.of(ledger, calls, atOnce));
         routes.addAll(new BackupRoutes(node.cluster.charter, link(), ledger).routes(reads));
         routes.addAll(new RestateRoute(

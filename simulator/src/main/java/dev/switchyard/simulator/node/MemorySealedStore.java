@@ -48,6 +48,15 @@ public final class MemorySealedStore implements SealedStore {
     }
 
     @Override
+    public @Nullable Bytes firstHeaderFrom(Window window) {
+        return windows.keySet().stream()
+                .filter(each -> each.sizeS() == window.sizeS() && each.startS() >= window.startS())
+                .findFirst()
+                .map(this::header)
+                .orElse(null);
+    }
+
+    @Override
     public @Nullable Bytes header(Window window) {
         Stored stored = windows.get(window);
         return stored == null ? null : stored.header;

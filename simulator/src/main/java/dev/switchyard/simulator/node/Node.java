@@ -202,7 +202,8 @@ public final class Node {
                         loads ? null : "it does not load",
                         0,
                         events,
-                        0));
+                        0,
+                        List.copyOf(BillingJob.levelsOf(build.settings()))));
             }
         });
         List<ReplicaStatus> statuses = replicas.stream()

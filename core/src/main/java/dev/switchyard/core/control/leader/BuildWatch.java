@@ -6,6 +6,7 @@ import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import java.util.ArrayList;
@@ -74,6 +75,17 @@ final class BuildWatch {
                 .toList();
     }
 
+    /** No command loads the first build, so any node may be the one to tell its levels. */
+    List<Change.FoundingLevels> foundingLevels(Heartbeat beat) {
+        return beat.workers().stream()
+                .filter(report -> !report.levels().isEmpty() && state.config.runsFoundingBuild(report.build()))
+                .map(report -> new LevelMeters(Build.versionOf(report.build()), report.build(), 0, report.levels()))
+                .filter(levels ->
+                        state.timeline.routing().levelsOf(levels.version()).isEmpty())
+                .map(Change.FoundingLevels::new)
+                .toList();
+    }
+
     /** Whether every node that is {@link #atWork} runs the build under that name. */
     boolean readyEverywhere(String name, String build, long nowMs) {
         int up = atWork(nowMs).size();
@@ -89,7 +101,7 @@ final class BuildWatch {
                 .toList();
         int nodes = atWork(nowMs).size();
         if (!errors.isEmpty() && 2 * errors.size() >= nodes) {
-            return Optional.of(new Change.Loaded(version, build, errors.get(0)));
+            return Optional.of(new Change.Loaded(version, build, errors.get(0), List.of()));
         }
         boolean allHaveTried = census.complete(state.roster, nowMs) && ready(reports) + errors.size() >= nodes;
         boolean late = nowMs - sinceMs.computeIfAbsent(build, id -> nowMs) > LOAD_LIMIT_MS;
@@ -99,10 +111,12 @@ final class BuildWatch {
             String why = sick.isEmpty()
                     ? null
                     : "%s; that is only on %s, so mend or drain it".formatted(errors.get(0), String.join(", ", sick));
-            return Optional.of(new Change.Loaded(version, build, why));
+            WorkerReport loaded =
+                    reports.stream().filter(WorkerReport::ready).findFirst().orElseThrow();
+            return Optional.of(new Change.Loaded(version, build, why, loaded.levels()));
         }
         String error = "most nodes had not loaded it after " + LOAD_LIMIT_MS / 1000 + "s; see their logs";
-        return late ? Optional.of(new Change.Loaded(version, build, error)) : Optional.empty();
+        return late ? Optional.of(new Change.Loaded(version, build, error, List.of())) : Optional.empty();
     }
 
     private static boolean fails(WorkerReport report) {

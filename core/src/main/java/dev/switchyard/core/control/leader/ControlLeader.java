@@ -183,6 +183,7 @@ public final class ControlLeader {
         census.hear(beat, receivedMs);
         // At once, so that it is on its way to the log before status can show it.
         builds.lateUses(beat).forEach(this::propose);
+        builds.foundingLevels(beat).forEach(this::propose);
         return null;
     }
 

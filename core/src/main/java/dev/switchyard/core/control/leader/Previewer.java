@@ -2,6 +2,7 @@ package dev.switchyard.core.control.leader;
 
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.EndingLevels;
 import dev.switchyard.core.control.Plan;
 import dev.switchyard.core.control.RampRules;
 import dev.switchyard.core.control.Words;
@@ -30,6 +31,8 @@ final class Previewer {
         long total = Arrays.stream(traffic).sum();
         List<RampPreview.Step> steps = new ArrayList<>();
         List<String> warnings = new ArrayList<>();
+        EndingLevels.warning(state.timeline.routing(), state.config.base(), start.version())
+                .ifPresent(warnings::add);
         BucketSet buckets = state.timeline.routing().newest().buckets(Lane.owner(start.version()));
         for (int i = 0; i < schedule.size(); i++) {
             Command.RampSet step = plan.step(i);

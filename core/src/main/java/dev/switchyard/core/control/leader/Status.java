@@ -1,6 +1,9 @@
 package dev.switchyard.core.control.leader;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.timeline.Lane;
@@ -74,6 +77,7 @@ public record Status(
     /**
      * @param percent the step's, not a measurement
      * @param busyUntil for a draining version, the log time at which its last window seals
+     * @param levels those that its build defines
      */
     public record Version(
             String name,
@@ -81,7 +85,10 @@ public record Status(
             double percent,
             int buckets,
             Build build,
-            @Nullable Instant busyUntil) {}
+            @Nullable Instant busyUntil,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<String> levels) {}
 
     public enum Phase {
         /** Moved by {@code ramp set}, with no plan. */

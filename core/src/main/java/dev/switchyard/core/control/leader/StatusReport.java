@@ -199,6 +199,7 @@ public record StatusReport(
 
     private Status.Version version(JobVersion version) {
         String name = version.name();
+        List<String> levels = timeline.routing().levelsOf(name);
         Ramp ramp = config.ramp();
         double moved = RampRules.percentSoFar(config);
         double percent = name.equals(config.base())
@@ -211,12 +212,12 @@ public record StatusReport(
                 || timeline.routing().epochs().isEmpty()) {
             VersionState state =
                     version.stage() == JobVersion.Stage.RETIRED ? VersionState.RETIRED : VersionState.STANDBY;
-            return new Status.Version(name, state, percent, 0, version.build(), null);
+            return new Status.Version(name, state, percent, 0, version.build(), null, levels);
         }
         int buckets = timeline.routing().newest().buckets(Lane.owner(name)).size();
         if (buckets == 0 && RetirementCheck.objection(timeline, name, charter.settings(), ledger) != null) {
             Instant until = Words.time(RetirementCheck.endsAtS(timeline, name, charter.settings()));
-            return new Status.Version(name, VersionState.DRAINING, percent, 0, version.build(), until);
+            return new Status.Version(name, VersionState.DRAINING, percent, 0, version.build(), until, levels);
         }
         return new Status.Version(
                 name,
@@ -224,7 +225,8 @@ public record StatusReport(
                 percent,
                 buckets,
                 version.build(),
-                null);
+                null,
+                levels);
     }
 
     private Status.Ramp ramp(Ramp ramp, @Nullable String waiting) {

@@ -1,6 +1,7 @@
 package dev.switchyard.server.api.reads;
 
 import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.level.Corrected;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -36,24 +37,63 @@ public final class AdjustedRowsRoute {
         partlyRestored = new PartlyRestored(ledger, settings);
     }
 
-    public Route route(RowReads reads) {
-        return Route.get("/v1/windows/{size}/{start}/adjusted-rows", Access.READ, request -> read(request, reads))
-                .withQuery("tenant", "buckets", "windows", "most_bytes", "incomplete", "through");
+    public List<Route> routes(RowReads reads) {
+        return List.of(rowsRoute(reads), levelsRoute(reads));
     }
 
-    private CompletableFuture<Response> read(Request request, RowReads reads) {
-        Window window = request.window(settings);
+    private Route rowsRoute(RowReads reads) {
+        return Route.get("/v1/windows/{size}/{start}/adjusted-rows", Access.READ, request -> read(request, reads))
+                .withQuery(
+                        "tenant",
+                        "buckets",
+                        "windows",
+                        "most_bytes",
+                        "incomplete",
+                        "through",
+                        "restatements",
+                        "without_levels");
+    }
+
+    /** For {@code export --window} and the sink: each window's levels. */
+    private Route levelsRoute(RowReads reads) {
+        return Route.get("/v1/windows/{size}/{start}/levels", Access.READ, request -> {
+                    WindowRun all = windows(request);
+                    WindowLevelsQuery query = new WindowLevelsQuery(all, rows(request), request.flag("unsealed"));
+                    return reads.answer(request, levels(request, all, (int) all.count()), () -> query);
+                })
+                .withQuery("tenant", "buckets", "windows", "unsealed", "through", "restatements");
+    }
+
+    private static WantedLevels levels(Request request, WindowRun all, int cells) {
+        Corrected corrected = new Corrected(
+                request.number("through", 0, Long.MAX_VALUE, Long.MAX_VALUE),
+                request.number("restatements", 0, Long.MAX_VALUE, Long.MAX_VALUE));
+        return new WantedLevels(List.of(all), cells, corrected, null, 0);
+    }
+
+    private static Selection rows(Request request) {
         BucketSet buckets = WindowRoutes.buckets(request.optional("buckets"));
         Selection rows = new Selection(request.visibleTenant(), buckets);
         if (rows.tenant() == null && (buckets == null || buckets.stream().count() > MAX_BUCKETS)) {
             throw Problem.badRequest("give a 'tenant', or a range of up to " + MAX_BUCKETS + " 'buckets'");
         }
-        WindowRun all = new WindowRun(
+        return rows;
+    }
+
+    private WindowRun windows(Request request) {
+        Window window = request.window(settings);
+        return new WindowRun(
                 window.sizeS(),
                 window.startS(),
                 window.startS() + window.sizeS() * request.number("windows", 1, MAX_WINDOWS, 1));
+    }
+
+    private CompletableFuture<Response> read(Request request, RowReads reads) {
+        WindowRun all = windows(request);
+        Selection rows = rows(request);
         long mostBytes = request.number("most_bytes", 0, Long.MAX_VALUE, Long.MAX_VALUE);
         long throughPosition = request.number("through", 0, Long.MAX_VALUE, Long.MAX_VALUE);
+        WantedLevels levels = request.flag("without_levels") ? null : levels(request, all, 1);
         boolean incomplete = request.flag("incomplete");
         CompletableFuture<Tiling> tiled = incomplete
                 ? partlyRestored.tile(List.of(all))
@@ -66,6 +106,7 @@ public final class AdjustedRowsRoute {
                         () -> new Problem(413, "too many restated rows: ask for fewer buckets or windows"))
                 .thenCompose(found -> reads.answer(
                         request,
+                        levels,
                         () -> new AdjustedSumQuery(tiling, rows, mostBytes, incomplete, found, found.newRows()))));
     }
 }

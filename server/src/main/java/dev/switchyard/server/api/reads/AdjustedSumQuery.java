@@ -2,6 +2,7 @@ package dev.switchyard.server.api.reads;
 
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.rows.LevelTotals;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.core.spill.Source;
@@ -60,7 +61,7 @@ record AdjustedSumQuery(
 
     @Override
     public void sort(int window, Bytes block, RowSorter sorter) {
-        sorter.add(0, adjusted.pass(tiling.window(window), block));
+        sorter.add(0, adjusted.pass(tiling.window(window), LevelTotals.counted(block)));
     }
 
     @Override

@@ -34,14 +34,7 @@ public record InvoiceStandingRoute(RemoteLedger ledger, Settings settings) {
                         ? ledger.backlog().logsBehind()
                         : ledger.backlog().logsBehind(tenant))
                 .thenCompose(behind -> ledger.invoiceStanding(query)
-                        .thenApply(standing -> behind == 0
-                                ? standing
-                                : new InvoiceStanding(
-                                        standing.position(),
-                                        standing.sealed(),
-                                        InvoiceStanding.BACKFILLS,
-                                        standing.flaws(),
-                                        standing.lacksCorrectionsAfter())));
+                        .thenApply(standing -> behind == 0 ? standing : standing.awaitingBackfills()));
     }
 
     private CompletableFuture<List<WindowRun>> runs(Request request) {

@@ -91,20 +91,23 @@ public final class RowReads implements AutoCloseable {
 
     private final LedgerClient ledger;
     private final RowFiles files;
+    private final ReadServices node;
     private final Readers renderers;
     private final ReadLimiter small;
     private final ReadLimiter large;
     private final ReadLimiter room;
 
-    public RowReads(LedgerClient ledger, RowFiles files, MemoryAccount account) {
-        this(ledger, files, account, Readers.start("http-render", Pools.THREADS));
+    public RowReads(ReadServices node) {
+        this(node, Readers.start("http-render", Pools.THREADS));
     }
 
     /** It closes the renderers. */
-    public RowReads(LedgerClient ledger, RowFiles files, MemoryAccount account, Readers renderers) {
+    public RowReads(ReadServices node, Readers renderers) {
         this.renderers = renderers;
-        this.ledger = ledger;
-        this.files = files;
+        this.node = node;
+        ledger = node.ledger();
+        files = node.files();
+        MemoryAccount account = node.account();
         long turns = Math.max(3, Math.min(24, account.limitBytes() / SMALL_READ_BYTES));
         small = new ReadLimiter(
                 new ReadLimiter.Limits(turns, turns * 2 / 3, 20_000, Duration.ofSeconds(5)),
@@ -144,24 +147,32 @@ public final class RowReads implements AutoCloseable {
 
     /** One tenant's read is tried as a small one first, which waits for no large one. Each try gets a new query. */
     public CompletableFuture<Response> answer(Request request, Supplier<Query> queries) {
+        return answer(request, null, queries);
+    }
+
+    /** With the values of levels too. */
+    CompletableFuture<Response> answer(Request request, @Nullable WantedLevels wanted, Supplier<Query> queries) {
         String reader = request.grant().name();
         Query query = queries.get();
         if (query.rows().tenant() == null || query.isLarge()) {
-            return inLargeTurn(reader, query);
+            return inLargeTurn(reader, query, wanted);
         }
-        return inSmallTurn(request, () -> read(reader, query, RowSink.PAGE_BYTES, renderers.prompt()))
+        return inSmallTurn(request, () -> read(reader, query, wanted, RowSink.PAGE_BYTES, renderers.prompt()))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof RowSink.TooLarge
-                        ? inLargeTurn(reader, queries.get())
+                        ? inLargeTurn(reader, queries.get(), wanted)
                         : CompletableFuture.failedFuture(failure));
     }
 
-    private CompletableFuture<Response> inLargeTurn(String reader, Query query) {
-        return large.run(reader, () -> read(reader, query, Long.MAX_VALUE, renderers.bulk()));
+    private CompletableFuture<Response> inLargeTurn(String reader, Query query, @Nullable WantedLevels wanted) {
+        return large.run(reader, () -> read(reader, query, wanted, Long.MAX_VALUE, renderers.bulk()));
     }
 
-    private CompletableFuture<Response> read(String reader, Query query, long limitBytes, Executor threads) {
+    private CompletableFuture<Response> read(
+            String reader, Query query, @Nullable WantedLevels wanted, long limitBytes, Executor threads) {
         RowSorter sorter = new RowSorter(files, limitBytes > RowSink.PAGE_BYTES);
-        return gather(query, sorter, limitBytes)
+        return (wanted == null
+                        ? gather(query, sorter, limitBytes, null)
+                        : gatherWithLevels(query, wanted, sorter, limitBytes, threads))
                 .thenCompose(windows -> CompletableFuture.completedFuture(sorter)
                         .thenComposeAsync(
                                 filled -> query.sortRest(filled, threads)
@@ -180,14 +191,23 @@ public final class RowReads implements AutoCloseable {
                 && (long) WINDOW_BYTES * windows.size() + sorter.memoryBytes() <= TINY_READ_BYTES;
     }
 
-    private CompletableFuture<List<WindowRead>> gather(Query query, RowSorter sorter, long limitBytes) {
+    private CompletableFuture<List<WindowRead>> gatherWithLevels(
+            Query query, WantedLevels wanted, RowSorter sorter, long limitBytes, Executor threads) {
+        LevelRead read = new LevelRead(node, wanted, query.rows(), limitBytes, threads);
+        return gather(query, sorter, limitBytes, read)
+                .thenCompose(windows -> read.foldInto(sorter, windows).thenApply(done -> windows))
+                .whenComplete((windows, failure) -> read.close());
+    }
+
+    private CompletableFuture<List<WindowRead>> gather(
+            Query query, RowSorter sorter, long limitBytes, @Nullable LevelRead changes) {
         CompletableFuture<List<WindowRead>> all = CompletableFuture.completedFuture(List.of());
         for (WindowRun run : query.runs()) {
             all = all.thenCompose(before -> ledger.read(
                             run.window(0),
                             Math.toIntExact(run.count()),
                             query.rows(),
-                            new Sink(query, before.size(), sorter, limitBytes))
+                            new Sink(query, before.size(), sorter, limitBytes, run.sizeS(), changes))
                     .thenApply(more ->
                             Stream.concat(before.stream(), more.stream()).toList()));
         }
@@ -222,7 +242,13 @@ public final class RowReads implements AutoCloseable {
         renderers.close();
     }
 
-    private record Sink(Query query, int firstWindow, RowSorter sorter, long limitBytes) implements RowSink {
+    private record Sink(
+            Query query,
+            int firstWindow,
+            RowSorter sorter,
+            long limitBytes,
+            long sizeS,
+            @Nullable LevelRead changes) implements RowSink {
         @Override
         public boolean addsWindowsUp() {
             return query.addsWindowsUp();
@@ -231,6 +257,9 @@ public final class RowReads implements AutoCloseable {
         @Override
         public void add(int window, Bytes block) {
             query.sort(firstWindow + window, block, sorter);
+            if (changes != null) {
+                changes.add(sizeS, block);
+            }
         }
     }
 }

@@ -3,6 +3,7 @@ package dev.switchyard.server.api.reads;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.rows.LevelTotals;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.protocol.Bytes;
@@ -32,7 +33,6 @@ final class SpanAdjustments {
     private final Function<AdjustmentSpan, CompletableFuture<AdjustmentSpan.Page>> ledger;
     private final Tiling tiling;
     private final Selection rows;
-    private final Supplier<Problem> tooManyReplaced;
 
     private final Map<Window, RowTable> replaced = new TreeMap<>();
     private final List<AdjustmentBlock> kept = new ArrayList<>();
@@ -44,13 +44,11 @@ final class SpanAdjustments {
             Function<AdjustmentSpan, CompletableFuture<AdjustmentSpan.Page>> ledger,
             Tiling tiling,
             Selection rows,
-            long throughPosition,
-            Supplier<Problem> tooManyReplaced) {
+            long throughPosition) {
         this.throughPosition = throughPosition;
         this.ledger = ledger;
         this.tiling = tiling;
         this.rows = rows;
-        this.tooManyReplaced = tooManyReplaced;
     }
 
     /**
@@ -63,13 +61,31 @@ final class SpanAdjustments {
             Selection rows,
             long throughPosition,
             Supplier<Problem> tooManyReplaced) {
-        SpanAdjustments found = new SpanAdjustments(ledger, tiling, rows, throughPosition, tooManyReplaced);
+        SpanAdjustments found = new SpanAdjustments(ledger, tiling, rows, throughPosition);
         return throughPosition == 0
                 ? CompletableFuture.completedFuture(found)
-                : found.fetch(found::note, Runnable::run).thenApply(done -> found);
+                : found.fetch(block -> found.note(counted(block), tooManyReplaced), Runnable::run)
+                        .thenApply(done -> found);
     }
 
-    private void note(AdjustmentBlock block) {
+    /** Shows the visitor each block once, with its levels' changes, which a survey only counts. */
+    static CompletableFuture<Void> visit(
+            Function<AdjustmentSpan, CompletableFuture<AdjustmentSpan.Page>> ledger,
+            Tiling tiling,
+            Selection rows,
+            long throughPosition,
+            Consumer<AdjustmentBlock> visitor,
+            Executor threads) {
+        return throughPosition == 0
+                ? CompletableFuture.completedFuture(null)
+                : new SpanAdjustments(ledger, tiling, rows, throughPosition).fetch(visitor, threads);
+    }
+
+    private static AdjustmentBlock counted(AdjustmentBlock block) {
+        return block.narrowedTo(LevelTotals.counted(block.rows()));
+    }
+
+    private void note(AdjustmentBlock block, Supplier<Problem> tooManyReplaced) {
         for (RowReader row = new RowReader(block.rows()); row.next(); ) {
             if (row.state().replaces()) {
                 RowTable ofWindow = replaced.computeIfAbsent(block.window(), first -> new RowTable());
@@ -105,7 +121,8 @@ final class SpanAdjustments {
 
     /** Call it once the windows' own blocks have passed. It gives all that their sum still lacks. */
     CompletableFuture<Void> pour(AdjustedRows windows, Consumer<Bytes> blocks, Executor threads) {
-        Consumer<AdjustmentBlock> add = block -> blocks.accept(windows.pass(block.window(), block.rows()));
+        Consumer<AdjustmentBlock> add = block ->
+                blocks.accept(windows.pass(block.window(), counted(block).rows()));
         CompletableFuture<Void> added =
                 areMany() ? fetch(add, threads) : CompletableFuture.runAsync(() -> kept.forEach(add), Runnable::run);
         return added.thenRun(() -> windows.release(blocks));

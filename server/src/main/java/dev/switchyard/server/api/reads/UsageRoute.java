@@ -1,6 +1,8 @@
 package dev.switchyard.server.api.reads;
 
 import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.level.Corrected;
+import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.CalendarPeriod;
 import dev.switchyard.protocol.Durations;
@@ -136,6 +138,7 @@ public final class UsageRoute {
                         .thenCompose(standing -> adjustments(tenant, tiling, standing.position())
                                 .thenCompose(found -> reads.answer(
                                         request,
+                                        levels(tiling, group, standing),
                                         () -> query.apply(
                                                 new UsageTotals(group, found, found.newRows(), standing, awaits)))));
         // This node's log time only saves a second read: it may be behind the ledger's.
@@ -145,6 +148,19 @@ public final class UsageRoute {
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof UsageTotals.BackfillsUnchecked
                         ? read.apply(true)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Null if the cluster has none. A period's windows are the largest that fit, though the tiling may divide incomplete ones. */
+    private @Nullable WantedLevels levels(Tiling tiling, int group, InvoiceStanding standing) {
+        Long restatements = standing.restatements();
+        List<WindowRun> runs = tiling.runs();
+        if (restatements == null || runs.isEmpty()) {
+            return null;
+        }
+        List<WindowRun> windows = group > 0
+                ? runs
+                : WindowRun.tiles(runs.get(0).fromS(), runs.get(runs.size() - 1).toS(), settings.windowsS());
+        return new WantedLevels(windows, 1, new Corrected(standing.position(), restatements), group, group + 1);
     }
 
     private CompletableFuture<Boolean> awaitBackfills(String tenant) {

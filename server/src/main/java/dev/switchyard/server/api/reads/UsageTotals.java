@@ -3,6 +3,7 @@ package dev.switchyard.server.api.reads;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.revision.InvoiceStanding;
+import dev.switchyard.core.rows.LevelTotals;
 import dev.switchyard.core.spill.PageCursor;
 import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.core.spill.Source;
@@ -71,8 +72,12 @@ record UsageTotals(
     }
 
     void add(Window window, Bytes block, RowSorter sorter) {
-        sorter.add(group, block);
-        sorter.add(group + 1, adjusted.pass(window, block));
+        Bytes counted = LevelTotals.counted(block);
+        if (standing.restatements() == null && !counted.equals(block)) {
+            throw LevelRead.notKnownYet();
+        }
+        sorter.add(group, counted);
+        sorter.add(group + 1, adjusted.pass(window, counted));
     }
 
     /** Once, after the last block. */

@@ -1,0 +1,39 @@
+package dev.switchyard.core.control;
+
+import dev.switchyard.core.timeline.Routing;
+import java.util.List;
+import java.util.Optional;
+
+/** Tells an operator of the levels that a change of owner or build will end. No event need come to show it. */
+public final class EndingLevels {
+    private EndingLevels() {}
+
+    /** Those that one version defines, and another does not. */
+    static List<String> between(Routing routing, String from, String to) {
+        return routing.levelsOf(from).stream()
+                .filter(meter -> !routing.levelsOf(to).contains(meter))
+                .toList();
+    }
+
+    public static Optional<String> warning(Routing routing, String from, String to) {
+        return Optional.of(between(routing, from, to))
+                .filter(meters -> !meters.isEmpty())
+                .map(meters ->
+                        "every running level of %s ends with the first window that %s owns, since %s does not define that meter"
+                                .formatted(String.join(" and ", meters), to, to));
+    }
+
+    /** To end a reply with; empty if no level ends. */
+    static String clause(Routing routing, String from, String to) {
+        return warning(routing, from, to).map(text -> "; " + text).orElse("");
+    }
+
+    /** The guard compares rows, and a level that ends with no event makes none. */
+    static void requireExpected(Routing routing, String base, Command.RampStart start) {
+        List<String> ending = between(routing, base, start.version());
+        Refusal.unless(
+                start.allowDiff() || start.expectDiff().containsAll(ending),
+                warning(routing, base, start.version()).orElse("") + "; if that is meant, add --expect-diff "
+                        + String.join(",", ending));
+    }
+}

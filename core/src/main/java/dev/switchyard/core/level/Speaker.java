@@ -1,0 +1,24 @@
+package dev.switchyard.core.level;
+
+import dev.switchyard.core.timeline.BucketSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The levels that are defined for some tenants, over some time, in windows of one size. In a list, later ones overrule.
+ *
+ * @param tenant null for all in the buckets
+ * @param restates whether it speaks only in the adjusted totals
+ */
+public record Speaker(
+        long sizeS,
+        long fromS,
+        long untilS,
+        BucketSet buckets,
+        @Nullable String tenant,
+        List<String> meters,
+        boolean restates) {
+    Speaker until(long laterS) {
+        return new Speaker(sizeS, fromS, laterS, buckets, tenant, meters, restates);
+    }
+}

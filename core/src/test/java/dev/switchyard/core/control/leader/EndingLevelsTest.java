@@ -1,0 +1,53 @@
+package dev.switchyard.core.control.leader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.worker.WorkerReport;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class EndingLevelsTest {
+    private static final String ENDS = "every running level of vcpus ends with the first window that v1 owns";
+
+    private final Rig rig = new Rig();
+
+    EndingLevelsTest() {
+        rig.worker = (node, well) -> new WorkerReport(
+                well.lane(),
+                well.build(),
+                true,
+                null,
+                0,
+                List.of(),
+                0,
+                well.build().startsWith("v2") ? List.of("vcpus") : List.of());
+        rig.deployed("v2");
+        assertThat(rig.done(Command.RampSet.of("v2", 100, Command.By.BUCKETS)).message())
+                .doesNotContain("level");
+    }
+
+    @Test
+    void aRollbackSaysWhichLevelsItEnds() {
+        assertThat(rig.done(new Command.Rollback()).message()).contains(ENDS);
+    }
+
+    @Test
+    void soDoesAStepByHand() {
+        assertThat(rig.done(Command.RampSet.of("v1", 5, Command.By.BUCKETS)).message())
+                .contains(ENDS);
+    }
+
+    @Test
+    void aPlanWarnsAndAGuardedOneStartsOnlyIfThatIsExpected() {
+        assertThat(rig.leader.preview(plan(), rig.nowMs).reply().get("warnings").toString())
+                .contains(ENDS);
+        assertThat(rig.refused(plan())).contains(ENDS, "--expect-diff vcpus");
+        rig.done(plan("vcpus"));
+    }
+
+    private static Command.RampStart plan(String... expected) {
+        return new Command.RampStart(
+                "v1", List.of(100.0), 60L, Command.By.BUCKETS, false, 0, List.of(expected), List.of(), List.of());
+    }
+}

@@ -1,0 +1,209 @@
+package dev.switchyard.server.api.reads;
+
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.level.Corrected;
+import dev.switchyard.core.level.LevelFold;
+import dev.switchyard.core.level.LevelQuery;
+import dev.switchyard.core.level.LevelSpan;
+import dev.switchyard.core.level.Steps;
+import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.spill.RowSorter;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
+import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.ledger.RowSink;
+import dev.switchyard.server.ledger.Tiling;
+import dev.switchyard.server.ledger.WindowRead;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * Adds levels' values to one try at a reply. It takes their changes from the rows that the reply reads anyway, fetches
+ * those since the last checkpoint, and folds them. Its steps run one after another.
+ */
+final class LevelRead implements AutoCloseable {
+    /** A longer way is gone in stretches, so that its files stay few, and a read that is given up has not been in vain. */
+    private static final int MOST_WINDOWS_AT_ONCE = 2048;
+
+    private final ReadServices node;
+    private final WantedLevels wanted;
+    private final Selection rows;
+    private final long limitBytes;
+    private final Executor threads;
+    private final LevelSpan span;
+    private final Steps steps;
+
+    LevelRead(ReadServices node, WantedLevels wanted, Selection rows, long limitBytes, Executor threads) {
+        this.node = node;
+        this.wanted = wanted;
+        this.rows = rows;
+        this.limitBytes = limitBytes;
+        this.threads = threads;
+        span = new LevelSpan(wanted.runs(), node.settings().windowsS());
+        steps = new Steps(new RowSorter(node.files(), limitBytes > RowSink.PAGE_BYTES), span.sizesS());
+    }
+
+    /** Takes each block of the span's own windows. */
+    void add(long sizeS, Bytes block) {
+        steps.add(block, sizeS, 0, bucket -> span.earliestS());
+    }
+
+    /** Once, after the last block. A span with a pending window has no totals. */
+    CompletableFuture<Void> foldInto(RowSorter totals, List<WindowRead> windows) {
+        if (windows.isEmpty()
+                || windows.stream().anyMatch(window -> window.rows().header() == null)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return fold(totals, windows.stream().allMatch(LevelRead::isSealed), Long.MIN_VALUE);
+    }
+
+    private static boolean isSealed(WindowRead window) {
+        WindowHeader header = window.rows().header();
+        return header != null && header.sealed();
+    }
+
+    /** @param reachedS where the last stretch should have left a checkpoint */
+    private CompletableFuture<Void> fold(RowSorter totals, boolean sealed, long reachedS) {
+        return CompletableFuture.supplyAsync(() -> new LevelPlan(node, span, rows, wanted.corrected()), threads)
+                .thenCompose(plan -> plan.settle(threads).thenCompose(found -> {
+                    if (found.isEmpty()) {
+                        return withoutLevels();
+                    }
+                    LevelQuery.Answer answer = found.orElseThrow();
+                    long fromS = Math.max(answer.rowsFromS(), plan.firstCheckpointS());
+                    long stopS = fromS + MOST_WINDOWS_AT_ONCE * span.largestS();
+                    return stopS < span.openingS() && fromS >= reachedS
+                            ? leaveCheckpoint(stopS, answer.corrected())
+                                    .thenCompose(done -> fold(totals, sealed, stopS))
+                            : fold(plan, answer, totals, sealed);
+                }));
+    }
+
+    private CompletableFuture<Void> withoutLevels() {
+        if (steps.bytes() > 0) {
+            throw notKnownYet();
+        }
+        return CompletableFuture.completedFuture(null);
+    }
+
+    static Problem notKnownYet() {
+        return new Problem(503, "the ledger has yet to hear which levels the job defines; ask again");
+    }
+
+    /** By a read of one window there, whose own rows and values nobody wants. */
+    private CompletableFuture<Void> leaveCheckpoint(long atS, Corrected corrected) {
+        List<WindowRun> there = List.of(WindowRun.of(new Window(span.largestS(), atS)));
+        LevelRead earlier =
+                new LevelRead(node, new WantedLevels(there, 1, corrected, null, 0), rows, limitBytes, threads);
+        RowSorter unwanted = new RowSorter(node.files());
+        return earlier.fold(unwanted, false, Long.MAX_VALUE).whenComplete((done, failure) -> {
+            earlier.close();
+            unwanted.close();
+        });
+    }
+
+    private CompletableFuture<Void> fold(LevelPlan plan, LevelQuery.Answer answer, RowSorter totals, boolean sealed) {
+        if (plan.hasIncomplete()) {
+            steps.close();
+        }
+        plan.checkpoints()
+                .forEach((bucket, stored) -> stored.blocks().accept(block -> {
+                    String tenant = rows.tenant();
+                    steps.addCheckpoint(bucket, tenant == null ? block : RowReader.rowsOf(tenant, block));
+                    requireRoom();
+                }));
+        List<WindowRead> earlier = new ArrayList<>();
+        return LevelPlan.inTurn(
+                        plan.parts(plan.hasIncomplete()),
+                        part -> read(part, answer, plan).thenAccept(earlier::addAll))
+                .thenRun(() -> earlier.forEach(window -> requireReady(window, sealed)))
+                .thenCompose(done ->
+                        LevelPlan.inTurn(plan.adjusted(), each -> adjust(each.getKey(), each.getValue(), answer, plan)))
+                .thenRunAsync(
+                        () -> {
+                            boolean lasts = earlier.stream()
+                                    .allMatch(window -> isSealed(window)
+                                            || window.rows().window().startS() >= span.openingS());
+                            try (LevelResults results = new LevelResults(
+                                    node,
+                                    wanted,
+                                    totals,
+                                    span.openingS(),
+                                    answer.corrected(),
+                                    lasts ? plan.dueCheckpoints(answer.sinceS()) : List.of())) {
+                                new LevelFold(span, wanted.cells(), answer.speakers(), results)
+                                        .run(steps, plan::checkpointS);
+                                results.finish();
+                            }
+                        },
+                        threads);
+    }
+
+    private CompletableFuture<List<WindowRead>> read(LevelQuery.Part part, LevelQuery.Answer answer, LevelPlan plan) {
+        long sinceS = part.windows().sizeS() == span.largestS() ? answer.rowsFromS() : answer.sinceS();
+        WindowRun run = new WindowRun(
+                part.windows().sizeS(),
+                Math.max(sinceS, part.windows().fromS()),
+                part.windows().toS());
+        return node.ledger().read(run.window(0), Math.toIntExact(Math.max(0, run.count())), rows, new RowSink() {
+            @Override
+            public void add(int window, Bytes block) {
+                steps.add(block, part.asSizeS(), 0, plan::checkpointS);
+                requireRoom();
+            }
+
+            @Override
+            public long limitBytes() {
+                return limitBytes;
+            }
+
+            @Override
+            public boolean addsWindowsUp() {
+                return takesManyPages();
+            }
+        });
+    }
+
+    private CompletableFuture<Void> adjust(Tiling windows, long sizeS, LevelQuery.Answer answer, LevelPlan plan) {
+        return SpanAdjustments.visit(
+                node.ledger()::adjustmentsOf,
+                windows,
+                rows,
+                answer.corrected().position(),
+                block -> {
+                    steps.add(block.rows(), sizeS, block.position(), plan::checkpointS);
+                    requireRoom();
+                },
+                threads);
+    }
+
+    private void requireRoom() {
+        if (steps.bytes() > limitBytes) {
+            throw new RowSink.TooLarge();
+        }
+    }
+
+    private static void requireReady(WindowRead earlier, boolean sealed) {
+        String dependence =
+                "this span's levels depend on the window " + earlier.rows().window();
+        if (earlier.rows().expired()) {
+            throw new Problem(
+                    410, dependence + ", which is past its retention; begin at a boundary of the largest windows");
+        }
+        if (earlier.rows().header() == null || (sealed && !isSealed(earlier))) {
+            throw new Problem(
+                    503,
+                    dependence + ", which is not " + (sealed ? "sealed" : "final")
+                            + " yet; if this lasts, status says why");
+        }
+    }
+
+    @Override
+    public void close() {
+        steps.close();
+    }
+}
