@@ -78,9 +78,33 @@ An epoch that only raises the version also made a restore doubt the large window
 The simulator does not finalize. In one trial it did so every few seconds, and 399 of 400 seeds passed. In the other, the base computed a backfill of a retired owner's window, as the manual says, and the checker expected
 other totals. That seems to have nothing to do with the version, but it was not proven.
 
+## A rule of the decoder, and `chaos`
+
+The next release also reads `quantity` as an amount, behind the version. Each upgraded node gets such an event before `finalize` and after it, and the sums must be 0 and 7. With only that gate taken out, the run fails on the first.
+Nodes hear of the version at slightly different times, so such a rule changes between two events, and not at a window's boundary.
+
+`chaos --upgrade-from` founds its cluster with the other release, restarts each fault's victims with either, and ends with the three rolls and `finalize`. It is an option and no `Fault`, since it needs a second build, and a new kind would change every seed's order.
+The newer release runs it, because the older one's client is refused in the end.
+
+## What it costs in time
+
+The goal is that no ack takes over 0.5 s and no window is over 1 s late. The run prints both for each roll of three nodes, and fails on neither. These are 5 runs, with all nodes, workers and senders on six otherwise idle cores and a busy disk.
+
+| Rolls | Longest ack | Over the goal | Latest window | Over the goal |
+| --- | --- | --- | --- | --- |
+| 13 by SIGTERM | 0.21 to 0.56 s | 1 | 0.14 to 0.49 s | 0 |
+| 10 by SIGKILL | 0.36 to 0.71 s | 7 | 0.14 to 1.34 s | 3 |
+
+So a planned upgrade nearly meets the goal, and kills miss it. Each new JVM starts at once, on the cores that the election needs. On busy cores acks took up to 1.5 s, and windows were up to 1.8 s late.
+Two more runs had windows 1.8 to 5.5 s late in every roll. By mistake their two builds came from different commits. It did not occur in the 8 runs whose builds matched, but the cause was not found.
+
+## A new cluster's version
+
+Its first epoch is at version 1. When the last founder first starts, control raises it to the highest that all support. A version in the charter would be that of whichever command ran `init`, perhaps long before.
+This holds only for the first five minutes, since a founder that starts later could finalize an upgrade that the operator is still trying.
+
 ## What is left
 
-- The second build has no rule of the decoder, and the run is not part of `chaos`. It does not hold acks or windows to a limit.
-- A new cluster starts at version 1. The first release that has a version 2 should put the founding version into the charter, since `ControlState.founding` must give the same state in every release.
+- A release that drops version 1 must put its oldest version into the charter, since `ControlState.founding` must give the same state in every release.
 - Events are also decoded in `send` and the Kafka source, which do not learn the active version. A gate in the decoder needs it in the hello's answer.
 - A few messages of `raft` and replies of the ledger are read with the lenient `Json.decode`. None of them is copied into a log.

@@ -38,8 +38,7 @@ Without the check of ticks, 25 of 100 simulator seeds fail with a window whose o
 
 ## Logs of 0.1 to 0.4
 
-They hold requests, and are still replayed through today's rules, as `OldRequest`. So the flags for old entries stay for now, and **a rule that an old request can reach must still do for it what it did**.
-A kind of `Change` that is new is never stored, and needs no care. A new flag in an old kind is false in every stored entry.
+They hold requests. At first those were replayed through today's rules, behind flags. Now [a frozen copy](conversion.md) replays them.
 
 `OldLogsTest` guards that. Each release's own simulator wrote logs (1,000 seeds for 0.4, and 200 for each earlier one), of which 84 with 11,780 entries were kept because control said something new in them.
 Each must give the state that its release reached, but for the wording of messages. They have no commands about tokens or nodes, which the simulator does not send.
@@ -52,6 +51,3 @@ How the old rules can leave:
 | Load the old release's jars | An upgrade would need the old installation, and so would the tests. |
 | Rewrite each old entry on disk as a decision | An entry's result follows from the log before it, so replicas would agree with no commit index known. But it rewrites Raft's files, and needs its own safety against a kill. |
 | **A frozen copy of 0.4's control in the conversion module** | Old entries always come before new ones. A replica gives its old snapshot and old entries to the copy. At the first new entry it takes the copy's snapshot, as JSON, into today's state, and trims its log. Nothing is rewritten, so a kill needs no care. |
-
-The copy must include the state's types and `timeline`, or a change to `LedgerOrder` would reach it. Its boundary is JSON. Make it from 26c54b60 before the corrections are reshaped; `OldLogsTest` moves with it.
-Then `OldRequest`, `UpgradeRules`, `upgraded`, the JSON names of `Change` and each flag for older entries can go. Since a replica trims every 1,024 entries, no old entry outlives the first 17 minutes of 0.5.
