@@ -71,8 +71,12 @@ public sealed interface Change {
     /** A version's build has used an event after {@code process} returned, so its totals may lack additions. */
     record LateUse(String version, String build, String error) implements Change {}
 
-    /** Nodes that are new, have started for the first time, or have a new address. */
-    record Joined(List<Member> members) implements Change {}
+    /**
+     * Nodes that are new, have started for the first time, or have a new address.
+     *
+     * @param sharedVersion the highest cluster version that every member supports; 0 if one is down
+     */
+    record Joined(List<Member> members, int sharedVersion) implements Change {}
 
     record Moves(long rosterRevision, Map<GroupId, List<String>> begun, Map<GroupId, List<String>> ended)
             implements Change {}

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Changes to nodes, tokens and retention. */
 final class ClusterRules {
+    /** A founder that first starts later may do so in an upgrade, which only the operator may finalize. */
+    private static final long FOUNDING_S = 300;
+
     private static final int MAX_TOKENS = 10_000;
 
     private final ControlState state;
@@ -65,7 +68,7 @@ final class ClusterRules {
         return Outcome.done(detail, Map.of());
     }
 
-    void join(List<Member> members) {
+    void join(List<Member> members, int sharedVersion) {
         Roster before = state.roster;
         state.roster = before.withSeats(seats -> members.forEach(
                 member -> seats.put(member.name(), new Seat(member, true, before.draining(member.name())))));
@@ -74,6 +77,16 @@ final class ClusterRules {
                 state.note(actor, "node_join", member.name() + " at " + member.host() + ":" + member.port(), null);
             }
         }
+        boolean justFounded = !allStarted(before)
+                && allStarted(state.roster)
+                && state.timeS() - state.timeline.tickFromS(0) <= FOUNDING_S;
+        if (justFounded && sharedVersion > state.timeline.routing().clusterVersion()) {
+            state.timeline = state.timeline.withClusterVersion(sharedVersion, state.settings);
+        }
+    }
+
+    private static boolean allStarted(Roster roster) {
+        return roster.seats().values().stream().allMatch(Seat::started);
     }
 
     void move(Change.Moves moves) {

@@ -83,7 +83,7 @@ final class Rules {
         } else if (change instanceof Change.LateUse use) {
             new VersionRules(state, "(cluster)").usedLate(use);
         } else if (change instanceof Change.Joined joined) {
-            new ClusterRules(state, "(cluster)").join(joined.members());
+            new ClusterRules(state, "(cluster)").join(joined.members(), joined.sharedVersion());
         } else if (change instanceof Change.Moves moves && moves.rosterRevision() == state.roster.revision()) {
             new ClusterRules(state, "(cluster)").move(moves);
         } else if (change instanceof Change.Split split && split.rosterRevision() == state.roster.revision()) {

@@ -158,7 +158,7 @@ class ControlPlaneTest {
     @Test
     void aWipedFounderLearnsItsGroupsAndTokensFromAPeerEvenIfToldToFound() throws Exception {
         ControlState state = ControlState.founding(charter("a"));
-        state.apply(new Change.Joined(FOUNDERS));
+        state.apply(new Change.Joined(FOUNDERS, 0));
         state.replay(new ControlEntry.Tick(1_800_000_000));
         Command create = new Command.CreateToken("reader", Tokens.hash("second"), Grant.Role.READ, null);
         state.apply(new Change.Order(new Request("r", "ana", create), 0, null, null, null, false, List.of()));
@@ -218,7 +218,7 @@ class ControlPlaneTest {
     @Test
     void anEmptyDiskAtANewAddressRebuildsItsReplicasOnlyOnceAPeerCallsItThere() throws Exception {
         ControlState state = ControlState.founding(charter("a"));
-        state.apply(new Change.Joined(List.of(new Member("n0", "before", 7400, null))));
+        state.apply(new Change.Joined(List.of(new Member("n0", "before", 7400, null)), 0));
         peersKnow = new View(state.config(), state.roster(), state.timeline());
 
         try (ControlPlane plane = start("a", false)) {

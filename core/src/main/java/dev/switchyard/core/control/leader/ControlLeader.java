@@ -309,7 +309,8 @@ public final class ControlLeader {
 
     private void balance() {
         if (!joining.isEmpty()) {
-            propose(new Change.Joined(List.copyOf(joining.values())));
+            propose(new Change.Joined(
+                    List.copyOf(joining.values()), UpgradeProgress.sharedVersion(state.roster, census, nowMs)));
             joining.clear();
         }
         if (!census.complete(state.roster, nowMs)) {

@@ -22,6 +22,15 @@ public record UpgradeProgress(int target, List<String> behind, List<String> down
         return towards(newest, roster, census, nowMs);
     }
 
+    /** The highest version that every member supports; 0 if one is down. */
+    static int sharedVersion(Roster roster, NodeReports census, long nowMs) {
+        return roster.seats().keySet().stream()
+                .map(node -> census.up(node, nowMs))
+                .mapToInt(heard -> heard == null ? 0 : heard.beat().release().newestVersion())
+                .min()
+                .orElse(0);
+    }
+
     static UpgradeProgress towards(int target, Roster roster, NodeReports census, long nowMs) {
         List<String> behind = new ArrayList<>();
         List<String> down = new ArrayList<>();

@@ -8,6 +8,8 @@ import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Release;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterVersionTest {
     private static final int NEXT = ClusterVersion.NEWEST + 1;
@@ -18,6 +20,35 @@ class ClusterVersionTest {
     private void upgrade(String... nodes) {
         List.of(nodes).forEach(node -> rig.releases.put(node, new Release("9.0.0", ClusterVersion.OLDEST, NEXT)));
         rig.run(1);
+    }
+
+    private static Rig foundedBy(List<Integer> newestVersions, String... absent) {
+        return new Rig(Rig.members(3, 0), 6, 6, rig -> {
+            for (int i = 0; i < 3; i++) {
+                rig.releases.put("n" + i, new Release("9.0.0", ClusterVersion.OLDEST, newestVersions.get(i)));
+            }
+            rig.down.addAll(List.of(absent));
+        });
+    }
+
+    @Test
+    void aNewClusterStartsAtTheHighestThatAllFoundersSupport() {
+        assertThat(foundedBy(List.of(NEXT + 1, NEXT, NEXT + 1)).status().clusterVersion())
+                .isEqualTo(NEXT);
+        assertThat(foundedBy(List.of(NEXT, NEXT, ClusterVersion.FIRST)).status().clusterVersion())
+                .isEqualTo(ClusterVersion.FIRST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {10, 400})
+    void theLastFounderRaisesItOnlyWhileTheClusterIsNew(int lateS) {
+        Rig founded = foundedBy(List.of(NEXT, NEXT, NEXT), "n2");
+        founded.run(lateS);
+        assertThat(founded.status().clusterVersion()).isEqualTo(ClusterVersion.FIRST);
+
+        founded.down.clear();
+        founded.run(3);
+        assertThat(founded.status().clusterVersion()).isEqualTo(lateS == 10 ? NEXT : ClusterVersion.FIRST);
     }
 
     @Test

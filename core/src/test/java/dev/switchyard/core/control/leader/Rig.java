@@ -52,6 +52,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -123,6 +124,10 @@ final class Rig {
     }
 
     Rig(List<Member> founders, int logs, int partitions) {
+        this(founders, logs, partitions, rig -> {});
+    }
+
+    Rig(List<Member> founders, int logs, int partitions, Consumer<Rig> beforeStart) {
         Settings settings = Settings.of(List.of(10L, 60L), 30, 30, 2, logs).withPartitions(partitions);
         charter = new Charter(
                 Charter.FORMAT,
@@ -139,6 +144,7 @@ final class Rig {
         founders.forEach(member -> nodes.put(member.name(), member));
         replicas.putAll(state.roster().placement());
         replicas.forEach((group, holders) -> leaders.put(group, holders.get(0)));
+        beforeStart.accept(this);
         leader = elect();
         run(2);
     }
