@@ -275,6 +275,7 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
             return;
         }
         try {
+            writer.requireAllStored();
             upkeep.finish();
         } catch (DamagedFileException e) {
             host.damaged.accept(e);

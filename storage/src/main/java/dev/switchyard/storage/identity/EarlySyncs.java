@@ -8,22 +8,17 @@ final class EarlySyncs {
     private static final int BYTES_PER_SYNC = 2 << 20;
 
     private final FileChannel file;
-    private long patienceNanos;
     private long unsyncedBytes;
 
-    /** @param patienceNanos once the syncs have taken so long in all, it makes no more */
-    EarlySyncs(FileChannel file, long patienceNanos) {
+    EarlySyncs(FileChannel file) {
         this.file = file;
-        this.patienceNanos = patienceNanos;
     }
 
     void write(long position, byte[] bytes, int length) throws IOException {
         OpenFiles.write(file, position, bytes, length);
         unsyncedBytes += length;
-        if (unsyncedBytes >= BYTES_PER_SYNC && patienceNanos > 0) {
-            long startNanos = System.nanoTime();
+        if (unsyncedBytes >= BYTES_PER_SYNC) {
             file.force(false);
-            patienceNanos -= System.nanoTime() - startNanos;
             unsyncedBytes = 0;
         }
     }

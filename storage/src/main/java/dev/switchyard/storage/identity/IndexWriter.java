@@ -73,7 +73,7 @@ final class IndexWriter {
     private void write(List<Segment> segments, SegmentReader reader, SegmentWriter writer, FileChannel out)
             throws IOException {
         int slices = file.filter().slices();
-        EarlySyncs syncs = new EarlySyncs(out, Long.MAX_VALUE);
+        EarlySyncs syncs = new EarlySyncs(out);
         for (int slice = 0; slice < slices; slice++) {
             writer.requireOpen(); // A closed store keeps its memory until this ends.
             gather(slice, segments, reader);

@@ -19,9 +19,6 @@ final class SegmentSort {
     private static final int BLOCK_BUCKET_BITS = 4;
 
     private static final int LEAST_WRITE_BYTES = 128 << 10;
-    /** Its identities stay in the tail until it is written, and the next segment may come within two seconds. */
-    private static final long SYNC_PATIENCE_NANOS = 500_000_000;
-
     private final Segment segment;
     private final List<Chunk> chunks;
     private final TagTable table;
@@ -51,12 +48,11 @@ final class SegmentSort {
     }
 
     void writeTo(FileChannel file) throws IOException {
-        EarlySyncs syncs = new EarlySyncs(file, SYNC_PATIENCE_NANOS);
         long position = SegmentFormat.CURRENT.position(segment.header(), 0, 0);
         for (int part = 0; part < Chunk.PARTS; part++) {
             sort(part);
             if (outLength >= LEAST_WRITE_BYTES || part == Chunk.PARTS - 1) {
-                syncs.write(position, out, outLength);
+                OpenFiles.write(file, position, out, outLength);
                 position += outLength;
                 outLength = 0;
             }

@@ -1,5 +1,6 @@
 package dev.switchyard.storage.identity;
 
+import dev.switchyard.protocol.DamageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -37,6 +38,7 @@ final class SegmentWriter implements AutoCloseable {
     private final Executor syncer;
     private final Queue<Unwritten> toWrite = new ConcurrentLinkedQueue<>();
     private final Queue<Expired> toDelete = new ConcurrentLinkedQueue<>();
+    private final Queue<UncheckedIOException> unstored = new ConcurrentLinkedQueue<>();
     private final AtomicLong unwrittenEntries = new AtomicLong();
     private final AtomicBoolean scheduled = new AtomicBoolean();
     /** Expired files that wait until the note of their expiry is on the disk. */
@@ -185,9 +187,32 @@ final class SegmentWriter implements AutoCloseable {
             syncer.execute(this::deleteNoted);
         }
         for (Unwritten next = toWrite.peek(); next != null; next = toWrite.peek()) {
-            // No last fsync: the log can rebuild a torn file. Files are synced later, for a bookmark or a snapshot.
+            // No fsync: the log can rebuild a torn file. Files are synced later, for a bookmark or a snapshot.
             next.taker.accept(writeNow(next.segment, next.chunks, false));
             unwrittenEntries.addAndGet(-toWrite.remove().segment.count());
+            if ((long) next.segment.count() * SegmentFormat.ENTRY_BYTES > GradualSync.PIECE_BYTES) {
+                syncGradually(next.segment.file());
+            }
+        }
+    }
+
+    private void syncGradually(Path file) {
+        GradualSync sync = new GradualSync(file);
+        syncer.execute(() -> {
+            try {
+                sync.runWhile(() -> !closed);
+            } catch (UncheckedIOException e) {
+                unstored.add(DamagedFileException.of(
+                        file, new DamageException("the disk did not take it: " + e.getMessage())));
+            }
+        });
+    }
+
+    /** @throws DamagedFileException for a file that the page cache has, and the disk may not */
+    void requireAllStored() {
+        UncheckedIOException damage = unstored.poll();
+        if (damage != null) {
+            throw damage;
         }
     }
 
