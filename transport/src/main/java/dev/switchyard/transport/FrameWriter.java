@@ -81,8 +81,8 @@ final class FrameWriter {
                 channel.eventLoop().execute(() -> queue(Unpooled.EMPTY_BUFFER));
             }
             wroteNs = System.nanoTime();
-        } catch (IOException | RejectedExecutionException e) {
-            channel.pipeline().fireExceptionCaught(e);
+        } catch (IOException | RejectedExecutionException broken) {
+            channel.close();
         }
     }
 
