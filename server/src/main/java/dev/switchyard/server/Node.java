@@ -119,7 +119,7 @@ public final class Node implements AutoCloseable {
                 ? null
                 : new NodeTls(config.tlsFolder(), config.self().host());
         // Apart, so that a flood of clients cannot delay heartbeats.
-        Network peerNetwork = keep(Network.withOneLoopFor(8, "peers"));
+        Network peerNetwork = keep(Network.withOneLoopFor(16, "peers"));
         Network clientNetwork = keep(new Network(Math.min(8, CORES), "clients"));
         SenderLoops senders = keep(new SenderLoops(Math.min(32, CORES)));
         Readers readers = keep(Readers.start("reads", Math.min(4, CORES + 1)));
