@@ -32,9 +32,13 @@ final class WorkerLaunch {
                 "-Xmx" + HEAP,
                 "-Xms64m",
                 "-XX:+UseSerialGC",
+                // A heap that shrinks after each full collection has the kernel clear the same pages again and again.
+                "-XX:MaxHeapFreeRatio=100",
                 "-XX:-UsePerfData",
                 // The compiler would work through the same few methods again in each of their callers.
                 "-XX:InlineSmallCode=600",
+                // With a thread for each, it would also compile all of them at once, and none would be spared.
+                "-XX:CICompilerCount=2",
                 // Windows wait for the job, so on a busy core only its compilers give way to acks.
                 "-XX:ThreadPriorityPolicy=1",
                 "-XX:CompilerThreadPriority=6",
