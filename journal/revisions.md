@@ -70,7 +70,7 @@ The parts below would shrink the running system, but only by moving code to a co
 
 ## Speed
 
-[`restate_a_month.py`](revisions/restate_a_month.py) restates 30 days with 67,000 backfilled events, and checks the total. Each piece replays the log. They were an hour long, and now double while they fit.
+[`restate_a_month.py`](revisions/restate_a_month.py) restates 30 days with 67,000 backfilled events, and checks the total. Each piece replays the log. They were an hour long, then doubled while they fit, and now grow by as much as the last one had room for.
 Seconds for the whole command, from single runs:
 
 | | 110,497 adjustments | Again, with none | One tenant |
@@ -78,17 +78,30 @@ Seconds for the whole command, from single runs:
 | Before, on busy cores (stopped before its total was checked) | 433 | | |
 | After, on busy cores | 10.0, and 55 under a profiler at a load of over 200 | 7.9, and 16 | 9.2, 6.1 |
 | After, on six quiet cores | 10.4 | 7.6 | 3.9, 3.2 |
+| The same, some commits later | 10.1 | 6.7 | 4.5, 3.8 |
+| With 5 pieces for 10, each replayed while its adjustments are fetched; two runs | 8.2, 10.0 | 4.7, 6.4 | 2.5, 2.7, 4.2, 2.5 |
 
-The goal of 5 s is missed. A profile shows mostly waiting, since each piece makes its calls in turn. Faster growth, or pieces side by side, should help. The rate of replay beside live traffic is not measured.
+**The goal of 5 s is missed.** The two last changes were timed only together. They cut the wait for replays from 3.0 s to 1.4, and from 1.5 s to none in a second run.
+The rest of a first run is spread thin: 1.8 to 2.4 s to stage and publish in 112 calls, 1.7 s to fetch the adjustments with one read of RocksDB each, 0.8 s for the windows, 0.8 to 1.5 s for the command's start and the next tick,
+and over 1 s to compare. No one of those would close the gap, so the next step is to run pieces side by side.
+
+[`replay_rate.py`](revisions/replay_rate.py) restates 29.7 million accepted events of 1,000 tenants with the stock job and `scale`, and checks the total. Three nodes and the sender shared six quiet cores, in one run. Times are the whole command's.
+
+| | Seconds | Million events a second | Acks of 100,000 live events a second: p50, p99 |
+| --- | --- | --- | --- |
+| Alone | 3.8, 3.8, 2.3, 2.7 | 7.8 to 13.0 | 8.5 ms, 35 ms with no restatement |
+| Beside live traffic | 3.6, 4.7 | 6.3 to 8.3 | 13 ms, 93 ms |
+
+That passes the goal of 5 million, which was set for 32 cores. Few tenants make it the easy case, and on so few cores the slowest acks take over twice as long.
 
 ## What is next
 
 | Step | State | What it needs |
 | --- | --- | --- |
 | Announce a backfill to the ledger before its verdict | Not begun | It would delete `BackfillBacklog`, `WaitingBuckets` and `backup --allow-incomplete`, by estimate 200 lines net, and a sealed read would ask no log. But a `duplicate` confirms a backfill too, so while one is unannounced, every request of that log with a duplicate would wait for the ledger. An upgraded log may hold confirmed backfills that were never announced. |
-| Recomputes of unsealed rows as orders | Only their backfills are | The ledger must keep a guarded window from sealing while its copied rows are of a replaced build. That ends `CopiedRowsRules`' refusals of patches, and the known issue about a full ledger. Old logs of control and the ledger still need today's code, so it moves and is not deleted. |
+| Recomputes of unsealed rows as orders | Only their backfills are | The ledger must keep a guarded window from sealing while its copied rows are of a replaced build. That ends `CopiedRowsRules`' refusals of patches, which [no longer deadlock](bugs/N-second-guard-seals-a-mix.md). Old entries replay through today's ledger, so none of its code could go, and by estimate control would lose about as many lines as the ledger gained. |
 | A recompute names immutable builds | Not begun | `Recompute.shares` still works out from the epochs which version has the code. Control would have to keep a build at each recompute, and so also let go of kept builds, which it never does. |
-| A restore builds each cell's base | Not begun | It ends the known issue about expired parts. Clusters that 0.4 restored must keep their invoices, so `PartlyRestored`, `Tiling` and `WindowMaker` become a conversion. Sparing those parts from retention was weighed: a dozen files, and one more special case. |
+| A restore builds each cell's base | Not begun | Retention now [spares the parts](bugs/N-empty-restored-windows-refuse-period.md), so users would gain little. Clusters that 0.4 restored must keep their invoices, so `PartlyRestored`, `Tiling` and `WindowMaker` become a conversion. |
 | Reads take heads' rows | Not begun | A head's rows are still its sealed rows plus its adjustments. |
 
 **Also open.** Every answer to a backfill step carries all heads, at about 130 bytes each, so thousands of single tenants' restatements would slow backfills. `restate --tenant` with another build ends an overlapping restatement of all tenants.

@@ -31,6 +31,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -47,8 +48,9 @@ final class Recount {
     /**
      * @param cutMeters the distinct meters that differ, and are left out since the piece has only some of their members
      * @param members by window, how many it now has, if the piece is a part of one distinct meter
+     * @param fill about how much of a piece's room it took, from 0 to 1
      */
-    record Found(List<AdjustmentBlock> blocks, Set<Long> cutMeters, Map<Window, Long> members) {}
+    record Found(List<AdjustmentBlock> blocks, Set<Long> cutMeters, Map<Window, Long> members, double fill) {}
 
     private final RestateHost node;
     private final Settings settings;
@@ -166,10 +168,17 @@ final class Recount {
 
     /** Throws {@link RestateHost.TooLarge} if the piece does not fit. */
     Found differences(Piece piece, Cut cut) {
-        Map<Window, List<AdjustmentBlock>> earlier =
-                fetch(sizesS, piece, cut.newest()).stream().collect(Collectors.groupingBy(AdjustmentBlock::window));
-        WindowTables again = computeAgain(piece, cut);
-        Found found = new Found(new ArrayList<>(), new TreeSet<>(), new HashMap<>());
+        Supplier<WindowTables> replay = computeAgain(piece, cut);
+        Map<Window, List<AdjustmentBlock>> earlier;
+        WindowTables again;
+        try {
+            earlier =
+                    fetch(sizesS, piece, cut.newest()).stream().collect(Collectors.groupingBy(AdjustmentBlock::window));
+        } finally {
+            again = replay.get(); // Even if the piece is too large, or the replays of its halves would pile up.
+        }
+        double fill = (double) again.memoryBytes() / node.limits().pieceBytes();
+        Found found = new Found(new ArrayList<>(), new TreeSet<>(), new HashMap<>(), fill);
         long bytes = 0;
         for (long sizeS : sizesS) {
             List<Window> windows = within(piece.span, sizeS).toList();
@@ -298,8 +307,8 @@ final class Recount {
     }
 
     /** With just the backfilled events that the cut's adjustments hold, so that both sides count the same events. */
-    private WindowTables computeAgain(Piece piece, Cut cut) {
-        return node.replay(
+    private Supplier<WindowTables> computeAgain(Piece piece, Cut cut) {
+        return node.startReplay(
                 version,
                 build,
                 cut.cursors().stream()

@@ -20,10 +20,13 @@ import java.util.stream.Stream;
 
 /** Divides a {@link Recount} into pieces that fit in memory, oldest first: by time, then by bucket, then by row. */
 final class RecountInPieces {
+    /** An idle hour says little of the next ones. */
+    private static final int MOST_GROWTH = 32;
 
     private final Recount recount;
     private final Cut cut;
     private long doneUntilS;
+    private double lastFill;
     private final ObjLongConsumer<List<AdjustmentBlock>> differences;
 
     /** @param differences gets each piece's, even if it has none, and the time up to which all are done */
@@ -34,7 +37,7 @@ final class RecountInPieces {
     }
 
     /**
-     * Each piece reads the log again, so pieces double in length for as long as they fit.
+     * Each piece reads the log again, so pieces grow by as much as the last one had room for.
      *
      * @param leastS the length of the shortest, which is some whole largest windows
      */
@@ -45,6 +48,7 @@ final class RecountInPieces {
         long mostS = Long.MAX_VALUE;
         for (long fromS = whole.startS(); fromS < whole.endS(); ) {
             doneUntilS = fromS;
+            lastFill = 0;
             long untilS =
                     Math.min(whole.endS(), Window.containing(leastS, fromS).startS() + lengthS);
             Window span = new Window(untilS - fromS, fromS);
@@ -58,7 +62,8 @@ final class RecountInPieces {
                 continue;
             }
             fromS = untilS;
-            lengthS = shares.size() > 1 ? leastS : Math.min(mostS, 2 * lengthS);
+            long growth = Long.highestOneBit((long) Math.max(1, Math.min(MOST_GROWTH, 1 / lastFill)));
+            lengthS = shares.size() > 1 ? leastS : Math.min(mostS, growth * lengthS);
         }
     }
 
@@ -127,9 +132,12 @@ final class RecountInPieces {
     /** Recounts the piece if it does. */
     private boolean fits(Piece piece, Consumer<Found> taker) {
         try {
-            taker.accept(recount.differences(piece, cut));
+            Found found = recount.differences(piece, cut);
+            lastFill = Math.max(lastFill, found.fill());
+            taker.accept(found);
             return true;
         } catch (RestateHost.TooLarge e) {
+            lastFill = 1;
             return false;
         }
     }

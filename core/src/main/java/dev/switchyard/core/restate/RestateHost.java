@@ -17,6 +17,7 @@ import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 
 /** What restating needs of a cluster. A call returns once it is answered, or throws an {@link Obstacle}. */
 public interface RestateHost {
@@ -82,9 +83,9 @@ public interface RestateHost {
     void requireLogsFrom(int logs, long fromS);
 
     /**
-     * Computes smallest windows again from the logs. Throws {@link TooLarge} if they pass the limit of a piece.
+     * Begins to compute smallest windows again. The result waits for them, and throws {@link TooLarge} if they pass the limit of a piece.
      *
      * @param scopes by log
      */
-    WindowTables replay(String version, Build build, List<Task.Scope> scopes, RowShare rows);
+    Supplier<WindowTables> startReplay(String version, Build build, List<Task.Scope> scopes, RowShare rows);
 }

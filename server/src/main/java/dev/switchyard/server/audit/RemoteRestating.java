@@ -32,6 +32,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Gives restating the ledger and the logs, wherever they are led. */
@@ -172,7 +173,7 @@ public final class RemoteRestating implements RestateHost {
     }
 
     @Override
-    public WindowTables replay(String version, Build build, List<Task.Scope> scopes, RowShare rows) {
+    public Supplier<WindowTables> startReplay(String version, Build build, List<Task.Scope> scopes, RowShare rows) {
         List<Replay> orders = IntStream.range(0, scopes.size())
                 .mapToObj(log -> new Replay(
                         log,
@@ -185,9 +186,12 @@ public final class RemoteRestating implements RestateHost {
                         limits.pieceBytes()))
                 .toList();
         WindowTables again = new WindowTables(settings.smallestS());
-        if (!await(replays.run(orders, again))) {
-            throw new TooLarge();
-        }
-        return again;
+        CompletableFuture<Boolean> fits = replays.run(orders, again);
+        return () -> {
+            if (!await(fits)) {
+                throw new TooLarge();
+            }
+            return again;
+        };
     }
 }
