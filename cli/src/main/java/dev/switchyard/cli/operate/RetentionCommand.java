@@ -1,10 +1,11 @@
 package dev.switchyard.cli.operate;
 
+import dev.switchyard.cli.ArchiveOption;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Lifespan;
 import dev.switchyard.cli.Table;
 import dev.switchyard.core.control.Command.SetRetention;
-import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.control.cluster.ArchiveUrl;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Durations;
@@ -40,19 +41,43 @@ public final class RetentionCommand extends ClusterCommand {
             description = "For how long a resend is a duplicate, whatever its time. Never less than lateness.")
     private @Nullable Duration remember;
 
+    @Option(
+            names = "--archive",
+            paramLabel = "URL",
+            description = "Keep every event in s3://bucket/prefix, or in a folder that all nodes share; or off.")
+    private @Nullable String archive;
+
+    @Option(
+            names = "--keep-archive",
+            paramLabel = "TIME",
+            description = "How long events stay in the archive: 400d, forever. Older ones are deleted.")
+    private @Nullable String keepArchive;
+
     @Override
     public Integer call() {
         Map<Long, Long> windowsS = new TreeMap<>();
         windows.forEach((size, time) -> windowsS.put(size.toSeconds(), keptS(size, time)));
+        SetRetention change = new SetRetention(
+                log == null ? null : log.toSeconds(),
+                windowsS,
+                remember == null ? null : remember.toSeconds(),
+                archive == null || archive.equals(ArchiveUrl.OFF) ? archive : ArchiveOption.url(archive),
+                keepArchive == null ? null : keptS(Duration.ofDays(1), keepArchive));
         Operator operator = connect();
         Status status = operator.status();
         Retention retention = status.retention();
-        if (log != null || remember != null || !windowsS.isEmpty()) {
-            Outcome outcome = operator.execute(new SetRetention(
-                    log == null ? null : log.toSeconds(), windowsS, remember == null ? null : remember.toSeconds()));
-            retention = Operator.convert(outcome.reply(), Retention.class);
+        if (!change.equals(new SetRetention(null, Map.of()))) {
+            retention = Operator.convert(operator.execute(change).reply(), Retention.class);
         }
-        Table table = new Table("DATA", "KEPT").row("event log", Durations.format(retention.logS()));
+        Table table =
+                new Table("DATA", "KEPT").row("event log", Durations.format(retention.keptLogS(status.settings())));
+        if (retention.archive() != null) {
+            table.row(
+                    "events in " + retention.archive(),
+                    retention.archiveS() == null
+                            ? FOR_EVER
+                            : Durations.format(retention.keptArchiveS(status.settings())));
+        }
         table.row(
                 "identities",
                 Durations.format(
@@ -74,7 +99,7 @@ public final class RetentionCommand extends ClusterCommand {
         try {
             long seconds = Lifespan.ofWindowsS(size.toSeconds(), time);
             if (seconds == 0) {
-                throw Failure.wrongCall("keep windows for at least 1s, or " + FOR_EVER);
+                throw Failure.wrongCall("keep them for at least 1s, or " + FOR_EVER);
             }
             return seconds;
         } catch (IllegalArgumentException e) {

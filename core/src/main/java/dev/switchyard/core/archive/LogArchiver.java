@@ -56,7 +56,7 @@ public final class LogArchiver {
         this.archive = archive;
         this.source = source;
         this.segmentBytes = segmentBytes;
-        segment = new SegmentWriter(key, Long.MAX_VALUE);
+        segment = new SegmentWriter(key);
         kept = archive.segments.oldest().orElse(0);
         goOnFrom(archive.newest());
     }
@@ -126,7 +126,7 @@ public final class LogArchiver {
         } else {
             goOnFrom(archive.newest());
         }
-        segment = new SegmentWriter(key, segment.events());
+        segment = new SegmentWriter(key);
         gatheredBytes = 0;
     }
 

@@ -7,6 +7,7 @@ import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.partition.Arrival;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.stream.Stream;
@@ -20,30 +21,49 @@ final class SegmentWriter {
     /** Until their blocks are taken, events take several times their room. */
     private static final int MAX_LOOSE_EVENTS = 64 * 1024;
 
-    private final BlockSplitter splitter;
-    private final List<Encoder> sections;
+    private final IdentityKey key;
+    private final List<Encoder> sections = new ArrayList<>(List.of(new Encoder(), new Encoder()));
+    /** The first events wait until it is known how many slices they are worth. */
+    private final List<Segment.Logged<BlockReader>> waiting = new ArrayList<>();
+
+    private @Nullable BlockSplitter splitter;
     private @Nullable BackfillSpan backfilled;
     private long loggedS;
     private int looseEvents;
     private long events;
 
-    SegmentWriter(IdentityKey key, long expectedEvents) {
-        int slices =
-                Integer.highestOneBit((int) Math.max(1, Math.min(MAX_SLICES, expectedEvents / LEAST_EVENTS_A_SLICE)));
-        splitter = new BlockSplitter(key, slices);
-        sections = Stream.generate(Encoder::new)
-                .limit((long) Segment.FIRST_SLICE + slices)
-                .toList();
+    SegmentWriter(IdentityKey key) {
+        this.key = key;
     }
 
     void add(long timeS, BlockReader accepted) {
-        if (timeS != loggedS || looseEvents >= MAX_LOOSE_EVENTS) {
-            takeBlocks();
+        if (accepted.count() > 0) {
+            events += accepted.count();
+            waiting.add(new Segment.Logged<>(timeS, accepted));
         }
-        loggedS = timeS;
-        looseEvents += accepted.count();
-        events += accepted.count();
-        splitter.add(accepted);
+        if (events >= MAX_SLICES * LEAST_EVENTS_A_SLICE) {
+            deal();
+        }
+    }
+
+    private BlockSplitter deal() {
+        BlockSplitter dealer = splitter;
+        if (dealer == null) {
+            int slices = Integer.highestOneBit((int) Math.max(1, Math.min(MAX_SLICES, events / LEAST_EVENTS_A_SLICE)));
+            dealer = new BlockSplitter(key, slices);
+            Stream.generate(Encoder::new).limit(slices).forEach(sections::add);
+        }
+        splitter = dealer;
+        for (Segment.Logged<BlockReader> block : waiting) {
+            if (block.timeS() != loggedS || looseEvents >= MAX_LOOSE_EVENTS) {
+                takeBlocks(dealer);
+            }
+            loggedS = block.timeS();
+            looseEvents += block.item().count();
+            dealer.add(block.item());
+        }
+        waiting.clear();
+        return dealer;
     }
 
     void addBackfilled(long timeS, EventBlock block) {
@@ -60,14 +80,10 @@ final class SegmentWriter {
         arrival.write(sections.get(Segment.ARRIVALS).putVarint(timeS));
     }
 
-    private void takeBlocks() {
-        splitter.take((block, slice) ->
+    private void takeBlocks(BlockSplitter dealer) {
+        dealer.take((block, slice) ->
                 block.write(sections.get(Segment.FIRST_SLICE + slice).putVarint(loggedS)));
         looseEvents = 0;
-    }
-
-    long events() {
-        return events;
     }
 
     List<BackfillSpan> backfillsAfter(List<BackfillSpan> earlier) {
@@ -75,7 +91,7 @@ final class SegmentWriter {
     }
 
     List<Bytes> finish() {
-        takeBlocks();
+        takeBlocks(deal());
         return sections.stream().map(Encoder::bytes).toList();
     }
 }

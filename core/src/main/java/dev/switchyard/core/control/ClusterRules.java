@@ -1,5 +1,6 @@
 package dev.switchyard.core.control;
 
+import dev.switchyard.core.control.cluster.ArchiveUrl;
 import dev.switchyard.core.control.cluster.Births;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Placement;
@@ -172,6 +173,8 @@ final class ClusterRules {
         Map<Long, Long> windowsS = new TreeMap<>(before.windowsS());
         windowsS.putAll(change.windowsS());
         windowsS.values().removeIf(keptS -> keptS == 0);
+        String archive = change.archive() == null ? before.archive() : change.archive();
+        Long archiveS = change.archiveS() == null ? before.archiveS() : change.archiveS();
         Retention retention = new Retention(
                 Objects.requireNonNullElse(change.logS(), before.logS()),
                 windowsS,
@@ -179,8 +182,8 @@ final class ClusterRules {
                 change.rememberS() != null && before.rememberSetBy() == Retention.SetBy.UPGRADE
                         ? Retention.SetBy.OPERATOR
                         : before.rememberSetBy(),
-                before.archive(),
-                before.archiveS());
+                ArchiveUrl.OFF.equals(archive) ? null : archive,
+                Objects.equals(archiveS, 0L) ? null : archiveS);
         String detail = "the log is kept for " + Durations.format(retention.logS())
                 + state.settings.windowsS().stream()
                         .map(sizeS -> ", " + Durations.format(sizeS) + " windows for "
@@ -188,12 +191,20 @@ final class ClusterRules {
                                         .map(Durations::format)
                                         .orElse("ever"))
                         .collect(Collectors.joining())
-                + (change.rememberS() == null ? "" : ", identities for " + Durations.format(retention.rememberS()));
+                + (change.rememberS() == null ? "" : ", identities for " + Durations.format(retention.rememberS()))
+                + (change.archive() == null && change.archiveS() == null ? "" : describeArchive(retention));
         if (!retention.equals(before)) {
             state.config = state.config.withRetention(retention);
             state.note(actor, "set_retention", detail, null);
         }
         return Outcome.done(detail, retention);
+    }
+
+    private static String describeArchive(Retention retention) {
+        Long keptS = retention.archiveS();
+        return retention.archive() == null
+                ? ", and there is no archive"
+                : ", events in " + retention.archive() + " for " + (keptS == null ? "ever" : Durations.format(keptS));
     }
 
     void fitRemember(long keepableS) {

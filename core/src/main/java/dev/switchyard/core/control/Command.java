@@ -3,7 +3,9 @@ package dev.switchyard.core.control;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.switchyard.core.control.cluster.ArchiveUrl;
 import dev.switchyard.core.control.cluster.Tokens;
+import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.GroupId;
 import java.time.Instant;
 import java.util.List;
@@ -36,6 +38,9 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.Close.class, name = "close"),
     @JsonSubTypes.Type(value = Command.Reopen.class, name = "reopen"),
     @JsonSubTypes.Type(value = Command.OpenRestored.class, name = "open_restored"),
+    @JsonSubTypes.Type(value = Command.SkipPast.class, name = "skip_past"),
+    @JsonSubTypes.Type(value = Command.Relive.class, name = "relive"),
+    @JsonSubTypes.Type(value = Command.FeedTicks.class, name = "feed_ticks"),
     @JsonSubTypes.Type(value = Command.SetRetention.class, name = "set_retention")
 })
 public sealed interface Command {
@@ -197,17 +202,38 @@ public sealed interface Command {
     /** Opens a cluster that has been closed since its founding. A restore that is run again must not undo a later {@link Close}. */
     record OpenRestored() implements Command {}
 
+    /** What only a restore asks, at a route of its own. */
+    sealed interface OfRestore extends Command {}
+
+    /** Begins a restore from a file, which gives the cluster no {@link Past}. */
+    record SkipPast() implements OfRestore {}
+
+    /** Begins a restore from an archive. The epochs follow the cluster's own. */
+    record Relive(Past past, Jobs jobs, List<Epoch> epochs) implements OfRestore {}
+
+    /** Raises {@link Past#fedThroughS}. */
+    record FeedTicks(long throughS) implements OfRestore {}
+
     /**
      * Changes what is given, and keeps the rest.
      *
      * @param windowsS by window size, how long a sealed window is kept; 0 for ever
+     * @param archive an {@link ArchiveUrl}, or its {@code OFF}
+     * @param archiveS how long events stay there; 0 for ever
      */
     record SetRetention(
             @Nullable Long logS,
             Map<Long, Long> windowsS,
-            @Nullable Long rememberS) implements Command {
+            @Nullable Long rememberS,
+            @Nullable String archive,
+            @Nullable Long archiveS)
+            implements Command {
         public SetRetention {
             windowsS = Objects.requireNonNullElse(windowsS, Map.of());
+        }
+
+        public SetRetention(@Nullable Long logS, Map<Long, Long> windowsS, @Nullable Long rememberS) {
+            this(logS, windowsS, rememberS, null, null);
         }
 
         public SetRetention(@Nullable Long logS, Map<Long, Long> windowsS) {

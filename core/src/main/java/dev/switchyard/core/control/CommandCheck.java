@@ -1,5 +1,6 @@
 package dev.switchyard.core.control;
 
+import dev.switchyard.core.control.cluster.ArchiveUrl;
 import dev.switchyard.core.worker.MeterDefinitions;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Json;
@@ -29,6 +30,7 @@ public final class CommandCheck {
     public static @Nullable Outcome invalid(Command command, Settings settings) {
         try {
             Refusal.unless(Json.encode(command).length() <= MAX_BYTES, "a command holds at most 128 KiB");
+            Refusal.unless(!(command instanceof Command.OfRestore), "only `switchyard restore` can ask for that");
             checkJob(command);
             checkCluster(command, settings);
             return null;
@@ -90,6 +92,9 @@ public final class CommandCheck {
         } else if (command instanceof Command.SetRetention retention) {
             span("the log's retention", Objects.requireNonNullElse(retention.logS(), 0L));
             span("the time to remember identities", Objects.requireNonNullElse(retention.rememberS(), 0L));
+            span("the archive's retention", Objects.requireNonNullElse(retention.archiveS(), 0L));
+            String archive = Objects.requireNonNullElse(retention.archive(), ArchiveUrl.OFF);
+            Refusal.ifAny(archive.equals(ArchiveUrl.OFF) ? null : ArchiveUrl.objection(archive));
             retention.windowsS().forEach((sizeS, keptS) -> {
                 Refusal.unless(
                         settings.windowsS().contains(sizeS),

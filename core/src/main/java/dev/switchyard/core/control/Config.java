@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param tokens by hash
  * @param lateUses by id, the builds that have used an event after {@code process} returned. No node runs them any more.
  * @param keptBuilds by the id that the ledger knows, those that have restated windows
+ * @param past null unless a restore has begun
  */
 public record Config(
         long revision,
@@ -29,7 +30,8 @@ public record Config(
         Retention retention,
         Map<String, Grant> tokens,
         Map<String, WorkerReport.Stuck> lateUses,
-        Map<String, Build> keptBuilds) {
+        Map<String, Build> keptBuilds,
+        @Nullable Past past) {
     static final String FIRST_VERSION = "v1";
     private static final String FIRST_BUILD = Build.id(FIRST_VERSION, 0);
 
@@ -49,7 +51,8 @@ public record Config(
                 charter.retention(),
                 Map.of(charter.operatorTokenHash(), new Grant("operator", Grant.Role.OPERATE, null)),
                 Map.of(),
-                Map.of());
+                Map.of(),
+                null);
     }
 
     /** What workers should run, by version. */
@@ -101,18 +104,19 @@ public record Config(
         Map<String, JobVersion> byName = new LinkedHashMap<>();
         versions.forEach(version -> byName.put(version.name(), version));
         byName.put(changed.name(), changed);
-        return new Config(revision + 1, List.copyOf(byName.values()), ramp, retention, tokens, lateUses, keptBuilds);
+        return new Config(
+                revision + 1, List.copyOf(byName.values()), ramp, retention, tokens, lateUses, keptBuilds, past);
     }
 
     Config withoutVersion(String name) {
         List<JobVersion> rest = versions.stream()
                 .filter(version -> !version.name().equals(name))
                 .toList();
-        return new Config(revision + 1, rest, ramp, retention, tokens, lateUses, keptBuilds);
+        return new Config(revision + 1, rest, ramp, retention, tokens, lateUses, keptBuilds, past);
     }
 
     Config withRamp(Ramp changed) {
-        return new Config(revision + 1, versions, changed, retention, tokens, lateUses, keptBuilds);
+        return new Config(revision + 1, versions, changed, retention, tokens, lateUses, keptBuilds, past);
     }
 
     /** Voids the records that were prepared before a change to the timeline. */
@@ -121,27 +125,44 @@ public record Config(
     }
 
     Config withRetention(Retention changed) {
-        return new Config(revision + 1, versions, ramp, changed, tokens, lateUses, keptBuilds);
+        return new Config(revision + 1, versions, ramp, changed, tokens, lateUses, keptBuilds, past);
     }
 
     Config withLateUse(String build, WorkerReport.Stuck use) {
         Map<String, WorkerReport.Stuck> byBuild = new TreeMap<>(lateUses);
         byBuild.put(build, use);
-        return new Config(revision + 1, versions, ramp, retention, tokens, byBuild, keptBuilds);
+        return new Config(revision + 1, versions, ramp, retention, tokens, byBuild, keptBuilds, past);
     }
 
     Config withKept(String id, Build build) {
         Map<String, Build> kept = new TreeMap<>(keptBuilds);
         kept.put(id, build);
-        return new Config(revision + 1, versions, ramp, retention, tokens, lateUses, kept);
+        return new Config(revision + 1, versions, ramp, retention, tokens, lateUses, kept, past);
+    }
+
+    Config withPast(Past changed) {
+        return new Config(revision + 1, versions, ramp, retention, tokens, lateUses, keptBuilds, changed);
+    }
+
+    /** Builds are named by revisions, so those go on from the higher. */
+    Config with(Jobs jobs) {
+        return new Config(
+                Math.max(revision, jobs.revision()) + 1,
+                jobs.versions(),
+                jobs.ramp(),
+                retention,
+                tokens,
+                jobs.lateUses(),
+                jobs.keptBuilds(),
+                past);
     }
 
     Config withTokens(Map<String, Grant> changed) {
-        return new Config(revision + 1, versions, ramp, retention, changed, lateUses, keptBuilds);
+        return new Config(revision + 1, versions, ramp, retention, changed, lateUses, keptBuilds, past);
     }
 
     /** At the same revision, for a {@link ConfigPatch}. */
     Config holding(List<JobVersion> otherVersions, Map<String, Grant> otherTokens, Map<String, Build> otherKept) {
-        return new Config(revision, otherVersions, ramp, retention, otherTokens, lateUses, otherKept);
+        return new Config(revision, otherVersions, ramp, retention, otherTokens, lateUses, otherKept, past);
     }
 }

@@ -197,7 +197,8 @@ public final class ControlState {
         decisions++;
         config = decision.config() == null ? config : decision.config().appliedTo(config);
         roster = decision.roster() == null ? roster : decision.roster().appliedTo(roster);
-        timeline = new Timeline(timeline.runs(), timeline.routing().with(decision.epochs()));
+        timeline =
+                Past.before(new Timeline(timeline.runs(), timeline.routing().with(decision.epochs())), config.past());
         trail.addAll(decision.notes());
         decision.answers().forEach(answer -> remember(answer.id(), answer.outcome()));
         jars.entrySet()

@@ -72,6 +72,7 @@ public record Precedence(Map<String, Long> revisions) {
                 || command instanceof Command.DeclareCurrent
                 || command instanceof Command.FinalizeUpgrade
                 || command instanceof Command.OpenRestored
+                || command instanceof Command.OfRestore
                 || command instanceof Command.ConfirmTime) {
             return null;
         } else if (command instanceof Command.CreateToken create) {

@@ -36,6 +36,10 @@ public record Ramp(
         return phase == Phase.SHADOW || phase == Phase.RAMPING ? plan : null;
     }
 
+    public Ramp withGuard(long number) {
+        return new Ramp(from, step, phase, plan, reason, reply, number);
+    }
+
     Ramp with(Phase nextPhase, Plan nextPlan) {
         return new Ramp(from, step, nextPhase, nextPlan, reason, reply, guard);
     }

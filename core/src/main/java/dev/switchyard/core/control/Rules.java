@@ -162,6 +162,8 @@ final class Rules {
             return rollback.recompute() ? recomputes.rollback(order) : ramps.rollback("rolled back by " + actor);
         } else if (command instanceof Command.Waive waive) {
             return recomputes.waive(waive.version(), order);
+        } else if (command instanceof Command.OfRestore step) {
+            return new RestoreRules(state, actor).decide(step);
         } else if (command instanceof Command.SetRetention) {
             state.logTrimmedS = state.logKeptAfterS();
         }

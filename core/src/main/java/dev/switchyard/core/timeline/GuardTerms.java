@@ -23,6 +23,10 @@ public record GuardTerms(
         this(number, candidate, base, tolerancePercent, expectDiff, true, true);
     }
 
+    public GuardTerms withNumber(long other) {
+        return new GuardTerms(other, candidate, base, tolerancePercent, expectDiff, ofBase, byMember);
+    }
+
     public Lane baseLane() {
         return new Lane(base, Lane.Role.GUARD, number);
     }

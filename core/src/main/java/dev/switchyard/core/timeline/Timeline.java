@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,32 @@ public record Timeline(List<Run> runs, Routing routing) {
                 .mapToLong(run -> Math.max(run.firstS(), timeS))
                 .min()
                 .orElse(timeS());
+    }
+
+    /** Without the ticks after that time. */
+    public Timeline until(long lastS) {
+        return lastS >= timeS() ? this : new Timeline(ticksBetween(0, lastS), routing);
+    }
+
+    /** Both included. */
+    public List<Run> ticksBetween(long firstS, long lastS) {
+        return runs.stream()
+                .filter(run -> run.lastS() >= firstS && run.firstS() <= lastS)
+                .map(run -> new Run(Math.max(run.firstS(), firstS), Math.min(run.lastS(), lastS)))
+                .toList();
+    }
+
+    /** With those ticks in the place of all its own up to their last. It is sound only while no log has had any. */
+    public Timeline beginningWith(List<Run> past) {
+        if (past.isEmpty()
+                || runs.isEmpty()
+                || runs.subList(0, Math.min(runs.size(), past.size())).equals(past)) {
+            return this;
+        }
+        List<Run> later = ticksBetween(past.get(past.size() - 1).lastS() + 1, Long.MAX_VALUE);
+        return later.isEmpty()
+                ? this
+                : new Timeline(Stream.concat(past.stream(), later.stream()).toList(), routing);
     }
 
     /** A tick that does not advance log time is void. */

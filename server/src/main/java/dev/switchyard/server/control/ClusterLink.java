@@ -2,6 +2,7 @@ package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
@@ -19,6 +20,21 @@ import org.jspecify.annotations.Nullable;
 /** This node's copy of what control has decided. It may lag. Any thread may call it. */
 public interface ClusterLink {
     Timeline timeline();
+
+    /** As much of it as the logs and the ledger may have, which is less only before and during a restore. */
+    default Timeline fedTimeline() {
+        return timeline();
+    }
+
+    /** Lets the ticks through, unless that has been done. */
+    default CompletableFuture<?> beginRestoreOfFile() {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    /** Null unless a restore has begun. */
+    default @Nullable Past past() {
+        return null;
+    }
 
     /** The build of each version that is not retired. */
     Map<String, Build> builds();

@@ -3,7 +3,9 @@ package dev.switchyard.server.control;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.CommandCheck;
 import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.control.Jobs;
 import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.TrailEntry;
 import dev.switchyard.core.control.clock.ClockTrouble;
@@ -190,6 +192,38 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     }
 
     @Override
+    public Timeline fedTimeline() {
+        View view = copy.get();
+        return Past.fed(view.timeline(), view.config().past());
+    }
+
+    @Override
+    public @Nullable Past past() {
+        return copy.get().config().past();
+    }
+
+    /** Read it after the {@link #timeline}, so that it has every version that those epochs name. */
+    public Jobs jobs() {
+        return Jobs.of(copy.get().config());
+    }
+
+    @Override
+    public CompletableFuture<?> beginRestoreOfFile() {
+        return past() == null && timeline().routing().neverOpened()
+                ? executeForRestore(new Command.SkipPast(), "(cluster)")
+                : CompletableFuture.completedFuture(null);
+    }
+
+    /** For the commands that only a restore gives. */
+    public CompletableFuture<Outcome> executeForRestore(Command command, String actor) {
+        return ask(
+                Methods.EXECUTE,
+                CALL_TIMEOUT,
+                new Request(UUID.randomUUID().toString(), actor, command),
+                Outcome.class);
+    }
+
+    @Override
     public Map<String, Build> builds() {
         return copy.get().config().builds();
     }
@@ -303,6 +337,13 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         if (command instanceof Command.DeclareCurrent declare) {
             return declareCurrent(declare, request);
         }
+        return ArchiveClaim.objection(command, config.charter(), fedTimeline())
+                .thenCompose(objection -> objection.isEmpty()
+                        ? order(command, request)
+                        : CompletableFuture.completedFuture(Outcome.refused(objection.get())));
+    }
+
+    private CompletableFuture<Outcome> order(Command command, Request request) {
 
         boolean build = command instanceof Command.Deploy
                 || command instanceof Command.Patch

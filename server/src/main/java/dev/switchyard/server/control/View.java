@@ -1,6 +1,7 @@
 package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.Config;
+import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.control.cluster.RosterPatch;
 import dev.switchyard.core.timeline.Advance;
@@ -68,10 +69,11 @@ record View(Config config, Roster roster, Timeline timeline) {
         boolean longer = whole.timeS() >= timeline.timeS()
                 && whole.routing().newestNumber() >= timeline.routing().newestNumber();
         Timeline newTimeline = longer ? whole : timeline;
+        Config newest = newConfig.revision() > config.revision() ? newConfig : config;
         return new View(
-                newConfig.revision() > config.revision() ? newConfig : config,
+                newest,
                 newRoster.revision() > roster.revision() ? newRoster : roster,
-                in.getBoolean() ? newTimeline.with(Advance.read(in)) : newTimeline);
+                Past.before(in.getBoolean() ? newTimeline.with(Advance.read(in)) : newTimeline, newest.past()));
     }
 
     /** Writes updates. It packs each large part once, however many nodes need it. */

@@ -6,6 +6,7 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.Ramp;
 import dev.switchyard.core.control.RampRules;
 import dev.switchyard.core.control.Recomputes;
@@ -117,8 +118,10 @@ public final class ControlLeader {
             builds.verdicts(nowMs).forEach(this::propose);
             builds.fences(nowMs).forEach(this::propose);
             fitter.next(nowMs).ifPresent(this::propose);
-            Optional<Change> planned = driver.next(recentLedger(), recentTraffic(), nowMs);
-            repairs.next(recentLedger(), nowMs).or(() -> planned).ifPresent(this::propose);
+            if (!isReliving()) {
+                Optional<Change> planned = driver.next(recentLedger(), recentTraffic(), nowMs);
+                repairs.next(recentLedger(), nowMs).or(() -> planned).ifPresent(this::propose);
+            }
             if (state.hasUnusedJars()) {
                 propose(new Change.ForgetJars());
             }
@@ -131,6 +134,11 @@ public final class ControlLeader {
             balance();
         }
         return Math.min(nextTickMs, lookAtMs);
+    }
+
+    /** A restore is taking the logs through the past, so nothing may be decided from how far they are. */
+    private boolean isReliving() {
+        return state.config.past() != null && Past.holds(state.timeline, state.config.past());
     }
 
     public void applied(ControlEntry entry, long nowMs) {
@@ -344,7 +352,11 @@ public final class ControlLeader {
             return born;
         }
         Optional<Change.Moves> moves = new ReplicaBalancer(state.roster, census, history, nowMs).plan();
-        return births == null && moves.isEmpty() && state.roster.moves().isEmpty() && state.timeS() > 0
+        return births == null
+                        && moves.isEmpty()
+                        && state.roster.moves().isEmpty()
+                        && state.timeS() > 0
+                        && !Past.holds(state.timeline, state.config.past())
                 ? splitter.split()
                 : moves;
     }

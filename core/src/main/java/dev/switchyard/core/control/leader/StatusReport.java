@@ -3,6 +3,7 @@ package dev.switchyard.core.control.leader;
 import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.JobVersion;
+import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.Plan;
 import dev.switchyard.core.control.Ramp;
 import dev.switchyard.core.control.RampRules;
@@ -150,6 +151,9 @@ public record StatusReport(
         if (timeline.routing().neverOpened()) {
             warnings.add("The cluster is closed to events until `switchyard restore` opens it."
                     + " If the old one is lost and senders cannot wait, run: switchyard reopen");
+        } else if (Past.holds(timeline, config.past())) {
+            warnings.add(
+                    "The cluster is closed to events until its restore from an archive has ended. If that has failed, run it again.");
         } else if (timeline.routing().closed()) {
             warnings.add(
                     "The cluster is closed to events for a planned move. If that is called off, run: switchyard reopen");

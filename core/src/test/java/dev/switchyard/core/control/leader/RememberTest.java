@@ -143,7 +143,7 @@ class RememberTest {
         Retention stored =
                 Json.MAPPER.readValue("{\"log_s\": 600, \"windows_s\": {}, \"remember_s\": 86400}", Retention.class);
         Config old = rig.state.config;
-        rig.state.config =
-                new Config(old.revision(), old.versions(), old.ramp(), stored, old.tokens(), old.lateUses(), Map.of());
+        rig.state.config = new Config(
+                old.revision(), old.versions(), old.ramp(), stored, old.tokens(), old.lateUses(), Map.of(), null);
     }
 }

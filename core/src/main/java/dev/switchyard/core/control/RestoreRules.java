@@ -1,0 +1,102 @@
+package dev.switchyard.core.control;
+
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.core.worker.Build;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Gives a cluster that awaits a restore its {@link Past}. */
+final class RestoreRules {
+    private final ControlState state;
+    private final String actor;
+
+    RestoreRules(ControlState state, String actor) {
+        this.state = state;
+        this.actor = actor;
+    }
+
+    Outcome decide(Command.OfRestore command) {
+        if (command instanceof Command.Relive relive) {
+            return relive(relive);
+        } else if (command instanceof Command.FeedTicks feed) {
+            return feedTicks(feed.throughS());
+        }
+        Past begun = state.config.past();
+        Refusal.unless(begun == null || begun.equals(Past.NONE), "this cluster has begun to restore an archive");
+        state.config = begun == null ? state.config.withPast(Past.NONE) : state.config;
+        return Outcome.done("the restore has begun", Map.of());
+    }
+
+    private Outcome relive(Command.Relive command) {
+        Past past = command.past();
+        Past begun = state.config.past();
+        if (begun == null || !begun.backup().equals(past.backup())) {
+            Routing own = state.timeline.routing();
+            Refusal.unless(
+                    begun == null
+                            && own.neverOpened()
+                            && state.config.ramp() == null
+                            && own.epochs().stream().allMatch(epoch -> epoch.order() == null),
+                    "an archive needs a cluster that was founded with --await-restore, and has had no ramp, patch, `reopen` or other restore");
+            Refusal.unless(
+                    command.epochs().get(0).number() == own.newestNumber() + 1,
+                    "the cluster has just changed; run this again");
+            long lastS = past.ticks().get(past.ticks().size() - 1).lastS();
+            Refusal.unless(
+                    lastS < state.timeS(), "the archive reaches to " + Words.time(lastS) + ", which is not past yet");
+            state.timeline = Past.before(new Timeline(state.timeline.runs(), own.with(command.epochs())), past);
+            if (state.timeline.routing().clusterVersion() < own.clusterVersion()) {
+                state.timeline = state.timeline.withClusterVersion(own.clusterVersion(), state.settings);
+            }
+            adopt(command.jobs());
+            state.config = state.config.withPast(past);
+            state.note(
+                    actor,
+                    "restore",
+                    "from an archive, as of " + Words.time(lastS),
+                    state.timeline.routing().newestNumber());
+        }
+        return Outcome.done("the restore has begun", Map.of());
+    }
+
+    /** Where a name is taken, workers may still run its other build, whose commits must not count. */
+    private void adopt(Jobs old) {
+        Map<String, JobVersion> versions = new LinkedHashMap<>();
+        state.config.versions().forEach(version -> versions.put(version.name(), version));
+        long revision = Math.max(old.revision(), state.config.revision()) + 1;
+        for (JobVersion version : old.versions()) {
+            JobVersion taken = versions.put(version.name(), version);
+            if (taken != null && !taken.build().equals(version.build())) {
+                Build build = new Build(
+                        Build.id(version.name(), revision),
+                        version.build().jarSha256(),
+                        version.build().settings());
+                versions.put(version.name(), new JobVersion(version.name(), build, version.stage(), null));
+                Epoch last = state.timeline.routing().newest();
+                state.timeline = state.timeline.withEpoch(
+                        last.owners(),
+                        last.shadows(),
+                        last.guard(),
+                        LedgerOrder.fence(version.name(), 0, build.id()),
+                        state.settings);
+            }
+        }
+        state.config = state.config.with(
+                new Jobs(revision, List.copyOf(versions.values()), old.ramp(), old.lateUses(), old.keptBuilds()));
+    }
+
+    private Outcome feedTicks(long throughS) {
+        Past past = state.config.past();
+        if (past == null) {
+            throw Refusal.because("no restore has begun");
+        }
+        if (throughS > past.fedThroughS()) {
+            state.config = state.config.withPast(new Past(past.backup(), past.ticks(), throughS));
+        }
+        return Outcome.done("the logs get those ticks", Map.of());
+    }
+}
