@@ -132,7 +132,8 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
 
     /**
      * Two followers lose their leader at the same moment, and if both stood they would split the vote. With equal logs, the
-     * one whose node is not loading gets a head start, then the assigned leader, and otherwise a lot that both can draw decides.
+     * one whose node is not loading gets a head start, then the assigned leader, then the one whose node leads least. Otherwise
+     * a lot that both can draw decides.
      */
     static boolean goesFirst(GroupId group, Report peer, Report own) {
         return peer.replica() != null
@@ -144,6 +145,7 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
         return Comparator.comparing(Report::unprepared)
                 .thenComparing(Report::busy)
                 .thenComparing(report -> !isAssigned(group, report))
+                .thenComparingInt(Report::led)
                 .thenComparingLong(report -> lotOf(group, report));
     }
 

@@ -283,6 +283,7 @@ final class Engine implements AutoCloseable {
                 division.getInfo().getLastAppliedIndex(),
                 !loading.isPrepared(),
                 replica.host().loaders().isBusy(),
+                replica.host().led().get(),
                 inbound.hasGivenUpLeader()
                         && !division.getInfo().isLeader()
                         && replica.gate().isOpen(),

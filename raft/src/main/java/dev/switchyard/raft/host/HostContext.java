@@ -15,12 +15,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * What all the replicas of a host share.
  *
  * @param workers for all that may block; it drops tasks once the host is closed
  * @param timer for what must not block
+ * @param led see {@code Report}
  * @param leaderChanged is told when a replica hears of another leader
  */
 record HostContext(
@@ -34,6 +36,7 @@ record HostContext(
         Loaders loaders,
         OwnLink link,
         Hearing hearing,
+        AtomicInteger led,
         Runnable leaderChanged) {
     String node() {
         return config.node();

@@ -31,6 +31,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -44,6 +45,10 @@ public final class RatisHost implements ReplicaHost {
     private static final Logger LOG = LoggerFactory.getLogger(RatisHost.class);
     private static final int CLOSE_TIMEOUT_S = 20;
     private static final int NOTABLE_PAUSE_MS = 400;
+
+    /** In a process that has never led, a leader's code and workers are cold, and for seconds as dear as so many more groups. */
+    private static final int COLD_COUNTS_AS_LED = 2;
+
     private static final long CHECKED_BYTES_PER_S = 16 << 20;
 
     /**
@@ -87,6 +92,7 @@ public final class RatisHost implements ReplicaHost {
     private final Rejoiner rejoiner;
     private final Lifelines lifelines;
     private long tickedNs = System.nanoTime();
+    private boolean hasLed;
     /** By how much the scrubber is ahead of its pace, since it reads whole files. */
     private long overreadBytes;
 
@@ -119,6 +125,7 @@ public final class RatisHost implements ReplicaHost {
                 new Loaders(),
                 new OwnLink(peers, config.node()),
                 new Hearing(Loops::nowMs),
+                new AtomicInteger(),
                 () -> leaderListener.run());
         rejoiner = new Rejoiner(context, this);
         lifelines = new Lifelines(context, replicas.values());
@@ -205,6 +212,7 @@ public final class RatisHost implements ReplicaHost {
                 LOG.debug("{} closed during its tick", replica.group(), e);
             }
         }
+        countLeaders();
         rejoiner.tick();
         lifelines.tick();
         context.link().tick(replicas.values().stream().anyMatch(replica -> replica.leadingTerm() != 0));
@@ -213,6 +221,14 @@ public final class RatisHost implements ReplicaHost {
         if (!catchingUp) {
             caughtUp.complete(null);
         }
+    }
+
+    private void countLeaders() {
+        int led = (int) replicas.values().stream()
+                .filter(RatisReplica::isSettledLeaderOfData)
+                .count();
+        hasLed |= led > 0;
+        context.led().set(hasLed ? led : COLD_COUNTS_AS_LED);
     }
 
     /** Whether no node that shares a group with this one has been heard for longer than a stall lasts. */

@@ -67,6 +67,7 @@ final class RatisReplica {
     private volatile long gateClosedNs = System.nanoTime();
     private volatile boolean waitsForRoom;
     private boolean closed;
+    private long ledTicks;
 
     RatisReplica(
             HostContext host,
@@ -181,6 +182,7 @@ final class RatisReplica {
     void tick() {
         ReplicaTicker ticking = ticker;
         Engine running = engine;
+        ledTicks = leadingTerm() == 0 ? 0 : ledTicks + 1;
         if (!gate.isOpen()) {
             gateClosedNs = System.nanoTime();
         }
@@ -347,6 +349,11 @@ final class RatisReplica {
                         && info.getCurrentTerm() == term
                 ? term
                 : 0;
+    }
+
+    /** A group that was just won does not count, or two rivals for the next could each find that it goes first. For the ticker. */
+    boolean isSettledLeaderOfData() {
+        return ledTicks * RatisSettings.TICK_MS > RatisSettings.RIVAL_PATIENCE_MS && !group().equals(GroupId.CONTROL);
     }
 
     boolean isFollower() {

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param settledIndex that configuration's index if it is known to be committed and is not a change; otherwise -1
  * @param unprepared whether its machine cannot lead yet
  * @param busy whether its node is loading any replica
- * @param leaderLost whether it has given its leader up. These four only choose between leaders that are safe.
+ * @param led how many groups its node has been leading, apart from control, or as many as its cold code weighs
+ * @param leaderLost whether it has given its leader up. These five only choose between leaders that are safe.
  * @param incarnation its own, and in {@code incarnations} those that it knows of its peers; see {@code Promises}
  * @param remembers whether {@code incarnations} lacks none that it was told
  * @param committed an entry that it has known to be committed, even if it has lost it since; null in a tombstone
@@ -29,6 +30,7 @@ public record Report(
         long appliedIndex,
         boolean unprepared,
         boolean busy,
+        int led,
         boolean leaderLost,
         @Nullable Long incarnation,
         Map<String, Long> incarnations,
@@ -44,7 +46,7 @@ public record Report(
     public record Stance(Exclusion exclusion, boolean caughtUp, List<ReplicaId> missed) {}
 
     public Report(@Nullable ReplicaId replica, long term, Position last, List<ReplicaId> members, long settledIndex) {
-        this(replica, term, last, members, settledIndex, 0, false, false, false, null, Map.of(), null, false, null);
+        this(replica, term, last, members, settledIndex, 0, false, false, 0, false, null, Map.of(), null, false, null);
     }
 
     public static Report withoutLog(
@@ -59,6 +61,7 @@ public record Report(
                 0,
                 true,
                 false,
+                0,
                 false,
                 incarnation,
                 incarnations,

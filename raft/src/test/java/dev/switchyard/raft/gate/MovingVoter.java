@@ -105,6 +105,7 @@ final class MovingVoter {
                 0,
                 false,
                 false,
+                0,
                 false,
                 null,
                 Map.of(),

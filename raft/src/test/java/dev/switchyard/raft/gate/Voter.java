@@ -231,6 +231,7 @@ final class Voter {
                 0,
                 false,
                 false,
+                0,
                 false,
                 promises.incarnation(),
                 promises.peers().all(),

@@ -27,6 +27,7 @@ class ElectionsTest {
 
     enum Follower {
         READY(false, false),
+        LEADING_MORE(false, false),
         ON_A_BUSY_NODE(false, true),
         JUST_OPENED(true, false),
         LOADING(true, true);
@@ -53,6 +54,7 @@ class ElectionsTest {
                     last.index(),
                     unprepared,
                     busy,
+                    this == LEADING_MORE ? 2 : 1,
                     true,
                     null,
                     Map.of(),
@@ -74,6 +76,12 @@ class ElectionsTest {
     void ofTwoThatAreEquallyPreparedTheOneOnABusyNodeStandsLast() {
         assertStandsBefore(Follower.READY, Follower.ON_A_BUSY_NODE);
         assertStandsBefore(Follower.JUST_OPENED, Follower.LOADING);
+    }
+
+    @Test
+    void ofTwoThatAreReadyTheOneWhoseNodeLeadsLessStandsFirst() {
+        assertStandsBefore(Follower.READY, Follower.LEADING_MORE);
+        assertStandsBefore(Follower.LEADING_MORE, Follower.ON_A_BUSY_NODE);
     }
 
     @ParameterizedTest
@@ -138,6 +146,7 @@ class ElectionsTest {
                 last.index(),
                 false,
                 false,
+                0,
                 leaderLost,
                 null,
                 Map.of(),
