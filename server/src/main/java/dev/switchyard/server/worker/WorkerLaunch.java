@@ -39,6 +39,13 @@ final class WorkerLaunch {
                 "-XX:InlineSmallCode=600",
                 // With a thread for each, it would also compile all of them at once, and none would be spared.
                 "-XX:CICompilerCount=2",
+                // Cheaper profiling and compiling, for code that is as quick. Only Java 17 has the count.
+                "-XX:+IgnoreUnrecognizedVMOptions",
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:InlineFrequencyCount=15000",
+                "-XX:-C1ProfileInlinedCalls",
+                "-XX:TypeProfileLevel=0",
+                "-XX:LoopOptsCount=8",
                 // Windows wait for the job, so on a busy core only its compilers give way to acks.
                 "-XX:ThreadPriorityPolicy=1",
                 "-XX:CompilerThreadPriority=6",
