@@ -15,6 +15,8 @@ A backfill settles duplicates too, also in the logs that its own split from, and
 | Subtract the count of settlements | Two runs of `late bill` can settle one event twice, which would hide a real loss. |
 | Use the listing's index | It hashes the whole list, on followers too. An index of settlements alone hashes nothing. |
 
+**What failed.** The first form read all of an identity's settlements for each record, also for settlements themselves. A test with 10,000 for one event then took two minutes.
+
 **Cost.** While a full list holds any settlement, each replica hashes the events that it drops. That was not timed. After a split, a backfill sends its keys to the earlier logs.
 
 **Tests.** `ReplicaListsTest.eventsThatWereBilledAreNotCountedAsDropped`, `RefusalFilesTest` and `RefusalsTest.aBackfillTakesItsEventsOffTheListAndWritesNothingForOthers`.

@@ -62,14 +62,20 @@ record IndexedList(RefusalReader records, RefusalIndex index, RefusalKeys keys) 
         Bytes oldest = records.start() < records.end() ? records.recordsFrom(records.start()) : Bytes.EMPTY;
         for (Decoder in = new Decoder(oldest); in.hasMore(); ) {
             Refusal refusal = Refusal.read(in);
-            count += index.isEmpty() || !isSettled(keys.of(refusal)) ? 1 : 0;
+            count += refusal.isSettled() || (!index.isEmpty() && isSettled(keys.of(refusal))) ? 0 : 1;
         }
         return count;
     }
 
+    /** It stops at the first settlement, since an identity can have very many. */
     private boolean isSettled(byte[] key) throws IOException {
-        Standing standing = withRank(RefusalKeys.rank(key)).get(key);
-        return standing != null && standing.refusal.isSettled();
+        for (long position : index.positionsOf(RefusalKeys.rank(key))) {
+            Refusal found = position >= records.start() && position < records.end() ? records.at(position) : null;
+            if (found != null && found.isSettled() && Arrays.equals(keys.of(found), key)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** @param readBytes of all the identity's records, since a sender may have repeated it very often */
