@@ -22,7 +22,6 @@ import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.transport.ByteBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.ByteBufUtil;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +36,7 @@ public final class EventsRoute {
     /** The gateway copies a run, so each network thread needs only one buffer. */
     private static final ThreadLocal<Encoder> RUNS = ThreadLocal.withInitial(Encoder::new);
 
+    private static final ThreadLocal<Encoder> WAITED = ThreadLocal.withInitial(Encoder::new);
     private static final ThreadLocal<SmallGzip> GZIPS = ThreadLocal.withInitial(SmallGzip::new);
 
     private final Gateway gateway;
@@ -104,14 +104,22 @@ public final class EventsRoute {
                                             "this node has too many requests waiting, and took nothing of this one",
                                             Map.of("Retry-After", Long.toString(refused.retryAfterS())));
                                 }
-                                return turnstile.use(
-                                        pass, () -> take(head.withBody(Bytes.of(ByteBufUtil.getBytes(kept)))));
+                                return turnstile.use(pass, () -> take(head.withBody(onHeap(kept))));
                             } finally {
                                 kept.release();
                             }
                         },
                         request.network())
                 .thenCompose(answer -> answer);
+    }
+
+    /** Under overload every body has waited, and a new array for each would be most of the node's garbage. */
+    private static Bytes onHeap(ByteBuf kept) {
+        int length = kept.readableBytes();
+        Encoder body = length <= Route.LENT_BODY_BYTES ? WAITED.get() : new Encoder(0);
+        body.truncate(0);
+        kept.readBytes(body.extend(length), 0, length);
+        return body.bytes();
     }
 
     private CompletableFuture<Response> take(Request request) {

@@ -24,6 +24,10 @@ final class VerdictWriter {
     private static final Bytes DUPLICATE = Json.encode(new Result("duplicate", null, null, null));
     private static final Bytes ADJUSTED = Json.encode(new Result("adjusted", null, null, null));
     private static final int USUAL_BYTES = 58;
+
+    /** So many accepted events in a row are copied at once. */
+    private static final int LONGEST_ROW = 64;
+
     private static final int VERDICTS = Verdict.values().length;
 
     /** A reply is nearly always written at once, so one buffer for each thread serves them all, and stays in its cache. */
@@ -50,7 +54,8 @@ final class VerdictWriter {
         }
     }
 
-    private record Accepted(long loggedAtS, Bytes json) {}
+    /** @param repeated {@link #LONGEST_ROW} results, each with a comma after it */
+    private record Accepted(long loggedAtS, Bytes repeated) {}
 
     /** The texts that all of a node's requests share. */
     static final class Texts {
@@ -69,15 +74,15 @@ final class VerdictWriter {
                     "too_early", "the time is over " + Durations.format(settings.maxFutureS()) + " ahead of log time");
         }
 
-        private Bytes accepted(long loggedAtS) {
+        private void putAccepted(long loggedAtS, int events, Encoder out) {
             int slot = (int) (loggedAtS & 1);
             Accepted known = accepted[slot];
             if (known == null || known.loggedAtS() != loggedAtS) {
-                known = new Accepted(
-                        loggedAtS, Json.encode(new Result("accepted", Instant.ofEpochSecond(loggedAtS), null, null)));
+                Bytes one = Json.encode(new Result("accepted", Instant.ofEpochSecond(loggedAtS), null, null));
+                known = new Accepted(loggedAtS, Bytes.utf8((new String(one.copy(), UTF_8) + ",").repeat(LONGEST_ROW)));
                 accepted[slot] = known;
             }
-            return known.json();
+            out.putRaw(known.repeated().array(), 0, known.repeated().length() / LONGEST_ROW * events);
         }
     }
 
@@ -98,22 +103,16 @@ final class VerdictWriter {
         Encoder out = borrow().putRaw(OPEN);
         int[] counts = new int[VERDICTS];
         int valid = 0;
-        for (int event = 0; event < count; event++) {
-            if (event > 0) {
-                out.putByte(',');
-            }
-            String problem = problems.isEmpty() ? null : problems.get(event);
-            if (problem != null || judged == null) {
-                counts[Verdict.INVALID.code()]++;
-                out.putRaw(refused("invalid", problem));
-            } else {
-                Verdict verdict = judged.verdict(valid);
-                counts[verdict.code()]++;
-                out.putRaw(
-                        verdict == Verdict.ACCEPTED ? texts.accepted(judged.loggedAtS(valid)) : result(judged, valid));
-                valid++;
-            }
+        int undecodable = 0;
+        for (Map.Entry<Integer, String> problem : problems.entrySet()) {
+            int validBefore = problem.getKey() - undecodable++;
+            putJudged(judged, valid, validBefore, counts, out);
+            valid = validBefore;
+            out.putRaw(refused("invalid", problem.getValue())).putByte(',');
         }
+        putJudged(judged, valid, count - undecodable, counts, out);
+        counts[Verdict.INVALID.code()] += undecodable;
+        out.truncate(out.size() - Math.min(1, count));
         metrics.countHttpEvents(counts, problems.size());
         Bytes body = out.putByte(']').putByte('}').bytes();
         int heldBytes = out.array().length;
@@ -122,6 +121,30 @@ final class VerdictWriter {
             room.give(heldBytes);
             giveBack(out);
         });
+    }
+
+    private void putJudged(@Nullable BatchResult judged, int from, int until, int[] counts, Encoder out) {
+        for (int event = from; judged != null && event < until; ) {
+            Verdict verdict = judged.verdict(event);
+            int row = 1;
+            if (verdict == Verdict.ACCEPTED) {
+                row = acceptedTogether(judged, event, Math.min(until, event + LONGEST_ROW));
+                texts.putAccepted(judged.loggedAtS(event), row, out);
+            } else {
+                out.putRaw(notAccepted(judged, event)).putByte(',');
+            }
+            counts[verdict.code()] += row;
+            event += row;
+        }
+    }
+
+    private static int acceptedTogether(BatchResult judged, int first, int until) {
+        long loggedAtS = judged.loggedAtS(first);
+        int end = first + 1;
+        while (end < until && judged.verdict(end) == Verdict.ACCEPTED && judged.loggedAtS(end) == loggedAtS) {
+            end++;
+        }
+        return end - first;
     }
 
     private Encoder borrow() {
@@ -137,9 +160,9 @@ final class VerdictWriter {
         }
     }
 
-    private Bytes result(BatchResult judged, int event) {
+    private Bytes notAccepted(BatchResult judged, int event) {
         return switch (judged.verdict(event)) {
-            case ACCEPTED -> texts.accepted(judged.loggedAtS(event));
+            case ACCEPTED -> throw new IllegalArgumentException("the event was accepted");
             case DUPLICATE -> DUPLICATE;
             case ADJUSTED -> ADJUSTED;
             case TOO_LATE -> judged.mayHaveCounted(event) ? texts.mayHaveCounted : texts.tooLate;
