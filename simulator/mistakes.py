@@ -253,7 +253,31 @@ MISTAKES = {
         ("PartitionState", "} else if (reader.routing().logs(settings) > logs) { closeGeneration(index);", "} else {"),
     ],
     "a leader goes on taking the events of a log that splits off": [
-        ("Admission", "partitioner = partitioner.withLogs(epoch.logCount(settings));", ""),
+        ("Admission", "partitioner = epoch.partitioner(settings);", "partitioner = epoch.partitioner(settings).withLogs(partitioner.logs());"),
+    ],
+    "a wide bucket's former logs are not asked": [
+        ("WideLookup", "inquiry.markFound(found);", ""),
+    ],
+    "only a wide bucket's first logs are asked": [
+        ("WideLookup", "earlier &= earlier - 1", "earlier = 0"),
+    ],
+    "a former log answers before it has applied the widening": [
+        ("Recall", "applied.widths().sinceS() < widthsSinceS", "false"),
+    ],
+    "a former log's silence is taken for a no": [
+        ("Admission", "lookup.isUnanswered(i)", "false"),
+    ],
+    "what a former log has forgotten is not heeded": [
+        ("Admission", "lookup.formerlyForgottenThroughS(i)", "forgottenS"),
+    ],
+    "a former log is asked only once": [
+        ("WideLookup", "forgottenBeforeS() > widths.sinceS(bucket)", "forgottenBeforeS() > Long.MIN_VALUE"),
+    ],
+    "a former log that is no longer asked is taken to have forgotten nothing": [
+        ("WideLookup", "made.mayBeForgottenThrough(event, former.lastAnswer().forgottenThroughS());", ""),
+    ],
+    "a tenant's waiting backfills are looked for only in its first logs": [
+        ("BackfillBacklog", "said.width > width", "false"),
     ],
     "a version retires by log time alone": [
         ("RetirementCheck", "if (ledger == null ||", "if (endsAtS > 0) { return null; } if (ledger == null ||"),

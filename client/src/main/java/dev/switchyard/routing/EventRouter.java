@@ -5,6 +5,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.PieceTable;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.protocol.Widths;
 import dev.switchyard.routing.LogQueue.Flight;
 import dev.switchyard.transport.Failures;
 import dev.switchyard.transport.Loops;
@@ -79,6 +80,15 @@ public final class EventRouter implements AutoCloseable {
         }
     }
 
+    /** Likewise, of wider buckets. */
+    private void follow(Verdicts turnedAway) {
+        growTo(turnedAway.logs());
+        Widths widths = turnedAway.widths(partitioner.widths());
+        if (!widths.equals(partitioner.widths())) {
+            sortFromNowBy(partitioner.with(widths));
+        }
+    }
+
     /**
      * Takes note of a node's layout, since a cluster that is founded again has none of its splits. Too few logs never make
      * an event count twice: a log that has split turns it away.
@@ -86,7 +96,7 @@ public final class EventRouter implements AutoCloseable {
     public synchronized void reconsider(Layout layout) {
         int logs = layout.partitioner().logs();
         boolean smaller = logs < partitioner.logs()
-                && partitioner.withLogs(logs).equals(layout.partitioner())
+                && partitioner.withLogs(logs).with(Widths.NONE).equals(layout.partitioner())
                 && anyIsLed(0, logs)
                 && !anyIsLed(logs, partitioner.logs());
         smallerLayoutsInARow = smaller ? smallerLayoutsInARow + 1 : 0;
@@ -117,8 +127,7 @@ public final class EventRouter implements AutoCloseable {
             Partitioner known = partitioner;
             Split split = new Split(run, delivery, known, pieces);
             synchronized (this) {
-                int logs = partitioner.logs();
-                enqueue(logs == known.logs() ? split : new Split(run, delivery, partitioner, pieces));
+                enqueue(partitioner.equals(known) ? split : new Split(run, delivery, partitioner, pieces));
             }
         }
         return delivery.done;
@@ -278,7 +287,7 @@ public final class EventRouter implements AutoCloseable {
 
     private synchronized void land(Flight flight, Verdicts verdicts, @Nullable Throwable failure) {
         if (failure == null && verdicts.outcome() == Verdicts.Outcome.SPLIT) {
-            growTo(verdicts.logs());
+            follow(verdicts);
             if (flight.queue.withdraw(flight)) {
                 sortAgain(flight.chunk);
             }

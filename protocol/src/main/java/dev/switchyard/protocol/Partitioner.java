@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  *
  * @param stride how many partitions apart a tenant's ways are. While it is a multiple of the logs, they lie in one.
  */
-public record Partitioner(int partitions, int logs, int spread, int stride) {
+public record Partitioner(int partitions, int logs, int spread, int stride, Widths widths) {
     public static final int BUCKETS = 4096;
     private static final Hasher64 HASH = Hashing.komihash5_0();
 
@@ -29,6 +29,10 @@ public record Partitioner(int partitions, int logs, int spread, int stride) {
         }
     }
 
+    public Partitioner(int partitions, int logs, int spread, int stride) {
+        this(partitions, logs, spread, stride, Widths.NONE);
+    }
+
     /** As at a cluster's founding. Neighbouring logs share nodes, so a tenant's ways are spaced over the whole range. */
     public Partitioner(int partitions, int logs, int spread) {
         this(partitions, logs, spread, logs / Math.max(1, spread));
@@ -36,7 +40,11 @@ public record Partitioner(int partitions, int logs, int spread, int stride) {
 
     /** After splits. An event stays in its log, or goes to one that has split from it. */
     public Partitioner withLogs(int count) {
-        return new Partitioner(partitions, count, spread, stride);
+        return new Partitioner(partitions, count, spread, stride, widths);
+    }
+
+    public Partitioner with(Widths newWidths) {
+        return new Partitioner(partitions, logs, spread, stride, newWidths);
     }
 
     public static int bucket(byte[] array, int tenantOffset, int tenantLength) {
@@ -48,42 +56,50 @@ public record Partitioner(int partitions, int logs, int spread, int stride) {
         return bucket(name, 0, name.length);
     }
 
-    /** Depends on the identity alone, so a resend meets its original. */
+    /** Depends on the identity alone, so a resend meets its original, or a log that asks for it. */
     public int log(EventReader event) {
-        return logs == 1 ? 0 : log(event.bucket(), shift(event));
+        return logs == 1 ? 0 : log(event.bucket(), event.array(), event.idOffset(), event.idLength());
     }
 
-    /** For a caller that knows the bucket already. */
+    /**
+     * While all of a bucket's ways lie in one log, it spares the hash.
+     *
+     * @param id as {@link EventFormat} spells it, without its length
+     */
+    public int log(int bucket, byte[] id, int offset, int length) {
+        int width = widths.of(bucket);
+        return width == 1 && (spread == 1 || stride % logs == 0)
+                ? log(bucket, 0)
+                : logAtWidth(bucket, idHash(id, offset, length), width);
+    }
+
+    /** The log of the partition that lies so far from the bucket's first. */
     public int log(int bucket, int shift) {
         return (bucket % partitions + shift) % logs;
     }
 
+    /** The hash's high half chooses the way, and its low bits the place within the width. */
+    public int logAtWidth(int bucket, long idHash, int width) {
+        int way = (int) (((idHash >>> 32) * spread) >>> 32);
+        return log(bucket, way * stride + ((int) idHash & (width - 1)) * widths.step());
+    }
+
+    public static long idHash(byte[] id, int offset, int length) {
+        return HASH.hashBytesToLong(id, offset, length);
+    }
+
+    /** The log of each equal part of a bucket of that width, way by way. They include those of all lesser widths. */
+    public IntStream places(int bucket, int width, int ledgerShards) {
+        return IntStream.range(0, spread * width)
+                .map(part -> log(bucket, part / width * stride + part % width * ledgerShards));
+    }
+
     /** The logs that a bucket's events go to, in order. */
     public List<Integer> logsOf(int bucket) {
-        return IntStream.range(0, spread)
-                .map(way -> log(bucket, way * stride))
+        return places(bucket, widths.of(bucket), widths.step())
                 .distinct()
                 .sorted()
                 .boxed()
                 .toList();
-    }
-
-    /** How far the event's id moves it from its tenant's first partition. */
-    public int shift(EventReader event) {
-        return shift(event.array(), event.idOffset(), event.idLength());
-    }
-
-    /**
-     * It holds for this number of logs only: while all ways lie in one log, it spares the hash.
-     *
-     * @param id as {@link EventFormat} spells it, without its length
-     */
-    public int shift(byte[] id, int offset, int length) {
-        if (spread == 1 || stride % logs == 0) {
-            return 0;
-        }
-        long idHash = HASH.hashBytesToLong(id, offset, length);
-        int way = (int) (((idHash >>> 32) * spread) >>> 32);
-        return way * stride;
     }
 }

@@ -13,6 +13,9 @@ public record Verdicts(Outcome outcome, long loggedAtS, byte[] codes, Map<Intege
     /** Why an event is invalid, if no detail says. */
     public static final String BAD_FORMAT = "the node found that it breaks the format or a limit";
 
+    private static final int WIDTHS = 0;
+    private static final int WIDTHS_AS_OF_S = 1;
+
     public enum Outcome {
         JUDGED,
         /** Not looked at: this replica does not lead, or is not ready yet. Safe to send elsewhere. */
@@ -23,7 +26,7 @@ public record Verdicts(Outcome outcome, long loggedAtS, byte[] codes, Map<Intege
         IN_DOUBT,
         /** Not looked at: the bytes are not a run of events, or there are too many. */
         MALFORMED,
-        /** Not looked at: the log has split, and some of the events belong in another. See {@link Verdicts#logs}. */
+        /** Not looked at: some of the events belong in another log. See {@link Verdicts#logs} and {@link Verdicts#widths}. */
         SPLIT,
         /** Nothing is accepted: some of the events are new, and a replica has no memory or disk for more. */
         NO_ROOM
@@ -39,6 +42,24 @@ public record Verdicts(Outcome outcome, long loggedAtS, byte[] codes, Map<Intege
 
     public static Verdicts split(int logs) {
         return new Verdicts(Outcome.SPLIT, logs, new byte[0]);
+    }
+
+    /** The widths travel in the place of details, with the log time up to which the leader knows them. */
+    public static Verdicts split(Partitioner partitioner, long logTimeS) {
+        Map<Integer, String> widths =
+                Map.of(WIDTHS, partitioner.widths().encode(), WIDTHS_AS_OF_S, Long.toString(logTimeS));
+        return new Verdicts(Outcome.SPLIT, partitioner.logs(), new byte[0], widths);
+    }
+
+    /**
+     * If the outcome is {@code SPLIT}: the widths to sort by from now on. A leader may lag behind the sender. But one that is past
+     * the time of the sender's widths, and lacks them, is of a cluster that was founded again.
+     */
+    public Widths widths(Widths known) {
+        String text = details.get(WIDTHS);
+        Widths told = text == null ? known : Widths.decode(text);
+        long asOfS = Long.parseLong(details.getOrDefault(WIDTHS_AS_OF_S, "0"));
+        return Math.max(told.sinceS(), asOfS) > known.sinceS() ? told : known;
     }
 
     /** If the outcome is {@code SPLIT}: how many logs there are now. It travels in the place of the log time. */

@@ -107,7 +107,7 @@ class SettingsTest {
     }
 
     private static int logOf(Partitioner partitioner, int bucket, int id) {
-        return partitioner.log(bucket, partitioner.shift(new byte[] {(byte) id}, 0, 1));
+        return partitioner.log(bucket, new byte[] {(byte) id}, 0, 1);
     }
 
     private static Settings settings(int partitions) {

@@ -158,6 +158,7 @@ public final class Node implements AutoCloseable {
                 config.data().resolve("identities"),
                 config,
                 control,
+                caller,
                 wall,
                 disk,
                 gauge,

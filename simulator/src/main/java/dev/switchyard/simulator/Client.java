@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes a client's calls over the simulated network, and shows each reply to the referee. */
 final class Client {
     private static final long RETRY_MS = 300;
+    private static final long RESORT_MS = 50;
     private static final long API_PATIENCE_MS = 12_000;
 
     final Machine machine;
@@ -90,8 +91,10 @@ final class Client {
     private void submit(int partition, List<Usage> run, boolean backfill, BiConsumer<Usage, Verdict> judged) {
         Consumer<Verdicts> answered = verdicts -> {
             if (verdicts.outcome() == Verdicts.Outcome.SPLIT) {
-                partitioner = partitioner.withLogs(Math.max(partitioner.logs(), verdicts.logs()));
-                route(run, backfill, judged);
+                partitioner = partitioner
+                        .withLogs(Math.max(partitioner.logs(), verdicts.logs()))
+                        .with(verdicts.widths(partitioner.widths()));
+                machine.after(RESORT_MS, () -> route(run, backfill, judged));
                 return;
             }
             List<Usage> again = new ArrayList<>();

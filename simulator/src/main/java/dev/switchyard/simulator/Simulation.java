@@ -193,6 +193,9 @@ final class Simulation {
         if (settings.partitions() > settings.logs()) {
             client.machine.every(world.between(5_000, 25_000), () -> troubled, cluster::split);
         }
+        if (settings.partitions() > settings.ledgerShards() && world.chance(0.5)) {
+            client.machine.every(world.between(3_000, 20_000), () -> troubled, traffic::widen);
+        }
         return faults;
     }
 

@@ -1,5 +1,6 @@
 package dev.switchyard.simulator;
 
+import dev.switchyard.core.control.Command;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
@@ -9,6 +10,8 @@ import dev.switchyard.simulator.world.World;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -56,6 +59,15 @@ final class Traffic {
     void start(BooleanSupplier wanted) {
         client.machine.every(world.between(300, 900), wanted, this::send);
         client.machine.every(world.between(200, 600), wanted, this::read);
+    }
+
+    /** Has control spread a few of the tenants over more logs, as it would if they were large. */
+    void widen() {
+        Map<Integer, Integer> widths = new TreeMap<>();
+        for (int left = world.between(1, 3); left > 0; left--) {
+            widths.put(Partitioner.bucket(tenant()), world.oneOf(List.of(2, 2, 4, 8)));
+        }
+        client.command(new Command.Widen(widths), outcome -> {});
     }
 
     private void send() {

@@ -1,14 +1,19 @@
 package dev.switchyard.cli.operate;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.backup.IdentityTransfer;
 import dev.switchyard.core.backup.IdentityTransfer.Progress;
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.balance.Widener;
 import dev.switchyard.core.partition.Arrival;
 import dev.switchyard.core.partition.CarriedIdentities;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Widths;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HexFormat;
@@ -81,9 +86,9 @@ final class IdentityRestore {
     }
 
     /** Run again, it passes over what each log has had. */
-    void run(IdentityTrailer trailer, Settings old, Settings fresh, Consumer<String> note) throws IOException {
+    void run(IdentityTrailer trailer, Partitioner old, Settings fresh, Consumer<String> note) throws IOException {
         List<Set<Integer>> heirsByLog = IdentityTransfer.heirs(
-                old.partitioner().withLogs(trailer.logs()), fresh.partitioner().withLogs(logs));
+                old.withLogs(trailer.logs()), fresh.partitioner().withLogs(logs).with(widenLike(old, fresh)));
         long copies =
                 Math.round(heirsByLog.stream().mapToInt(Set::size).average().orElseThrow());
         if (copies > 1) {
@@ -96,6 +101,15 @@ final class IdentityRestore {
         trailer.forEach(piece ->
                 heirsByLog.get(piece.log()).forEach(log -> heirs.get(log).add(piece)));
         heirs.forEach(Heir::send);
+    }
+
+    /** Otherwise the first logs of a wide bucket would have to hold the identities of all its others. */
+    private Widths widenLike(Partitioner old, Settings fresh) {
+        if (old.widths().isEmpty() || logs < Widener.LEAST_LOGS) {
+            return Widths.NONE;
+        }
+        api.command(new Command.Widen(old.widths().ever()), JsonNode.class);
+        return Widths.NONE.with(old.widths().ever(), fresh.ledgerShards(), 0);
     }
 
     private Progress offer(int log, long position, CarriedIdentities identities) {

@@ -221,7 +221,14 @@ public final class RestoreCommand extends ClusterCommand {
             new IdentityRestore(api, backup.sha256())
                     .run(
                             identities,
-                            backup.start().settings(),
+                            backup.start()
+                                    .settings()
+                                    .partitioner()
+                                    .with(backup.start()
+                                            .history()
+                                            .newest()
+                                            .routing()
+                                            .widths()),
                             connect().status().settings(),
                             out::note);
             forgottenThroughS = identities.forgottenThroughS();

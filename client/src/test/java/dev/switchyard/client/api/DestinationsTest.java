@@ -16,7 +16,7 @@ class DestinationsTest {
         assertThat(table.groups()).hasSize(12);
         for (int bucket : List.of(0, 13, 3072, 4095)) {
             assertThat(IntStream.range(0, 100)
-                            .map(id -> partitioner.log(bucket, partitioner.shift(new byte[] {(byte) id}, 0, 1)))
+                            .map(id -> partitioner.log(bucket, new byte[] {(byte) id}, 0, 1))
                             .mapToObj(log -> "node-" + log))
                     .hasSameElementsAs(table.nodesOf(bucket));
         }

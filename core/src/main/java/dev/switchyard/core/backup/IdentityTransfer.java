@@ -46,7 +46,12 @@ public final class IdentityTransfer {
      */
     public record Progress(long position, int logs, boolean full) {}
 
-    /** For each old log, the new ones to which a resend of one of its events can go. A fingerprint does not say which. */
+    /**
+     * For each old log, the new ones that are asked about a resend of one of its events. A fingerprint does not say which.
+     *
+     * @param fresh with no widths, or with the old ones if it has been given those. Later ones do not matter, since a log
+     *     asks those of all earlier widths.
+     */
     public static List<Set<Integer>> heirs(Partitioner old, Partitioner fresh) {
         List<Set<Integer>> heirs =
                 Stream.<Set<Integer>>generate(TreeSet::new).limit(old.logs()).toList();
@@ -55,7 +60,18 @@ public final class IdentityTransfer {
             int lastWay = ((oldWay + 1) * fresh.spread() - 1) / old.spread();
             for (int way = oldWay * fresh.spread() / old.spread(); way <= lastWay; way++) {
                 for (int bucket = 0; bucket < Partitioner.BUCKETS; bucket++) {
-                    heirs.get(old.log(bucket, oldWay * old.stride())).add(fresh.log(bucket, way * fresh.stride()));
+                    int oldWidth = old.widths().of(bucket);
+                    int width = fresh.widths().of(bucket);
+                    for (int place = 0; place < oldWidth; place++) {
+                        heirs.get(old.log(
+                                        bucket,
+                                        oldWay * old.stride()
+                                                + place * old.widths().step()))
+                                .add(fresh.log(
+                                        bucket,
+                                        way * fresh.stride()
+                                                + place % width * fresh.widths().step()));
+                    }
                 }
             }
         }

@@ -132,8 +132,8 @@ public final class ScannedRun {
         return series[event] == Numbering.ABSENT;
     }
 
-    public int shift(int event, Partitioner partitioner) {
-        return partitioner.shift(array, ids.idOffsets[event], ids.idLengths[event]);
+    public int log(int event, Partitioner partitioner) {
+        return partitioner.log(bucket(event), array, ids.idOffsets[event], ids.idLengths[event]);
     }
 
     /** A new reader that stands at the event. */

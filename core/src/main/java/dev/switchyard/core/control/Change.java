@@ -84,6 +84,9 @@ public sealed interface Change {
     /** Doubles the logs. See {@link Births}. */
     record Split(long rosterRevision, Map<String, Long> processes) implements Change {}
 
+    /** @param widths by bucket */
+    record Widen(Map<Integer, Integer> widths) implements Change {}
+
     /** The logs of the last split are founded, and may move. */
     record Born(long rosterRevision) implements Change {}
 

@@ -10,6 +10,7 @@ import dev.switchyard.core.control.cluster.Roster.Seat;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Durations;
+import dev.switchyard.protocol.Widths;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -54,6 +55,8 @@ final class ClusterRules {
         } else if (command instanceof Command.OpenRestored) {
             Routing routing = state.timeline.routing();
             return setClosed(routing.closed() && !routing.neverOpened());
+        } else if (command instanceof Command.Widen widen) {
+            return widen(widen.widths());
         } else if (command instanceof Command.FinalizeUpgrade upgrade) {
             return raiseVersion(upgrade.clusterVersion(), objection);
         } else if (command instanceof Command.ConfirmTime confirmed) {
@@ -106,6 +109,19 @@ final class ClusterRules {
         state.roster = state.roster.withBirths(new Births(Objects.requireNonNull(epoch.logs()), split.processes()));
         state.note(
                 actor, "log_split", epoch.logCount(state.settings) + " logs now carry the partitions", epoch.number());
+    }
+
+    Outcome widen(Map<Integer, Integer> more) {
+        Widths before = state.timeline.routing().widths();
+        Widths after = before.with(more, state.settings.ledgerShards(), state.timeS());
+        String detail = after.ever().size() + " buckets of large tenants are spread over more logs";
+        if (!after.equals(before)) {
+            Refusal.unless(
+                    state.timeS() > before.sinceS(), "buckets have been widened at this tick already; try again");
+            state.timeline = state.timeline.withWidths(after, state.settings);
+            state.note(actor, "widen", detail, state.timeline.routing().newestNumber());
+        }
+        return Outcome.done(detail, Map.of("wide_buckets", after.ever().size()));
     }
 
     private Outcome setClosed(boolean closed) {

@@ -7,6 +7,7 @@ import dev.switchyard.core.control.cluster.ArchiveUrl;
 import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Widths;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.ConfirmTime.class, name = "confirm_time"),
     @JsonSubTypes.Type(value = Command.Close.class, name = "close"),
     @JsonSubTypes.Type(value = Command.Reopen.class, name = "reopen"),
+    @JsonSubTypes.Type(value = Command.Widen.class, name = "widen"),
     @JsonSubTypes.Type(value = Command.OpenRestored.class, name = "open_restored"),
     @JsonSubTypes.Type(value = Command.SkipPast.class, name = "skip_past"),
     @JsonSubTypes.Type(value = Command.Relive.class, name = "relive"),
@@ -213,6 +215,13 @@ public sealed interface Command {
 
     /** Raises {@link Past#fedThroughS}. */
     record FeedTicks(long throughS) implements OfRestore {}
+
+    /**
+     * Spreads buckets over more logs. A restore does so, that each log need take the identities of only one old log.
+     *
+     * @param widths as in {@link Widths#with}
+     */
+    record Widen(@JsonProperty(required = true) Map<Integer, Integer> widths) implements Command {}
 
     /**
      * Changes what is given, and keeps the rest.

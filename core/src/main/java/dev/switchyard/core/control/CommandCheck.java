@@ -6,6 +6,7 @@ import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Widths;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,16 @@ public final class CommandCheck {
         } else if (command instanceof Command.KeepBuild keep) {
             name("version", keep.version());
             Refusal.unless(keep.build() != null, "give the id of a build");
+        } else if (command instanceof Command.Widen widen) {
+            Refusal.unless(widen.widths() != null, "give 'widths' by bucket");
+            widen.widths()
+                    .forEach((bucket, width) -> Refusal.unless(
+                            bucket >= 0
+                                    && bucket < Partitioner.BUCKETS
+                                    && width != null
+                                    && width > 0
+                                    && width < 2 * Widths.MAX,
+                            "bucket " + bucket + " cannot have the width " + width));
         } else if (command instanceof Command.Waive waive) {
             name("version", waive.version());
         } else if (command instanceof Command.RampSet set) {

@@ -73,6 +73,7 @@ public record Precedence(Map<String, Long> revisions) {
                 || command instanceof Command.FinalizeUpgrade
                 || command instanceof Command.OpenRestored
                 || command instanceof Command.OfRestore
+                || command instanceof Command.Widen
                 || command instanceof Command.ConfirmTime) {
             return null;
         } else if (command instanceof Command.CreateToken create) {

@@ -88,6 +88,9 @@ final class Rules {
             new ClusterRules(state, "(cluster)").move(moves);
         } else if (change instanceof Change.Split split && split.rosterRevision() == state.roster.revision()) {
             new ClusterRules(state, "(cluster)").split(split);
+        } else if (change instanceof Change.Widen widen
+                && !state.timeline.routing().closed()) {
+            new ClusterRules(state, "(cluster)").widen(widen.widths());
         } else if (change instanceof Change.Born born && born.rosterRevision() == state.roster.revision()) {
             state.roster = state.roster.withoutBirths();
         } else if (change instanceof Change.ForgetJars) {

@@ -10,8 +10,8 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The events of each bucket in the newest smallest windows, by which ramps weigh their steps. */
-final class Traffic {
+/** The events of each bucket in the newest smallest windows, by which ramps weigh their steps, and control finds large tenants. */
+public final class Traffic {
     private static final int WINDOWS = 3;
 
     private final Settings settings;
@@ -24,6 +24,11 @@ final class Traffic {
     Traffic(Settings settings, Progress progress) {
         this.settings = settings;
         this.progress = progress;
+    }
+
+    /** The most time that the counts cover. */
+    public static long spanS(Settings settings) {
+        return WINDOWS * settings.smallestS();
     }
 
     /** Takes each chunk of an owner's commit once. */

@@ -42,6 +42,7 @@ final class Admission {
     private Partitioner partitioner;
     private final IdentityKey key;
     private final IdentityLookup identities;
+    private final WideLookup lookup;
     private final EarlierKeys earlierKeys;
     private final LongNames longNames;
     final HeldTenants held;
@@ -82,6 +83,7 @@ final class Admission {
         this.key = key;
         this.identities = identities;
         partitioner = settings.partitioner().withLogs(logs);
+        lookup = new WideLookup(partition, identities);
         this.room = room;
         parking = new ParkingShares(settings, room);
         held = new HeldTenants(settings);
@@ -112,7 +114,7 @@ final class Admission {
             Verdict ifLate,
             @Nullable Search finished,
             Draft draft) {
-        read(events, prepared);
+        List<KeySeeds> keys = read(events, prepared);
 
         if (fingerprints.size() > valid.length) {
             valid = new boolean[2 * fingerprints.size()];
@@ -120,7 +122,7 @@ final class Admission {
             inTime = new boolean[valid.length];
             remembered = new boolean[valid.length];
         }
-        search = identities.find(fingerprints, remembered, finished);
+        search = lookup.find(events, fingerprints, keys, partitioner, remembered, finished);
         if (search != null) {
             return null;
         }
@@ -132,7 +134,7 @@ final class Admission {
         anyHeldBack = false;
         block.number(run);
         if (!findValid()) {
-            return Verdicts.split(partitioner.logs());
+            return Verdicts.split(partitioner, logTimeS);
         }
         if (closed && intake != Intake.LATE_LIST) {
             return judgeClosed(logTimeS);
@@ -153,7 +155,8 @@ final class Admission {
                 Verdicts.Outcome.JUDGED, logTimeS, codes, anyHeldBack ? explainHeldBack(codes) : parking.turnedAway());
     }
 
-    private void read(Bytes events, @Nullable PreparedRun prepared) {
+    /** Returns the earlier keys under which it has fingerprinted the run too. */
+    private List<KeySeeds> read(Bytes events, @Nullable PreparedRun prepared) {
         if (prepared == null) {
             own.read(events);
         }
@@ -161,12 +164,12 @@ final class Admission {
         run = read.scanned;
         fingerprints = read.fingerprints;
         fingerprints.truncate(run.count()); // One that has waited for the disk has been here before.
-        earlierKeys.fingerprint(events, fingerprints);
+        return earlierKeys.fingerprint(events, lookup.earlierKeys(), fingerprints);
     }
 
     /** Takes the newest epoch of the log, which holds for all events after it. */
     void follow(Epoch epoch) {
-        partitioner = partitioner.withLogs(epoch.logCount(settings));
+        partitioner = epoch.partitioner(settings);
         closed = epoch.closed();
     }
 
@@ -212,14 +215,14 @@ final class Admission {
         return Objects.requireNonNull(search);
     }
 
-    /** Returns false if some event has gone to another log with a split. */
+    /** Returns false if some event has gone to another log with a split, or was sorted by other widths. */
     private boolean findValid() {
         for (int i = 0; i < run.count(); i++) {
             int bucket = run.bucket(i);
             // In any other log it would miss its original and count twice.
-            int log = bucket == ScannedRun.INVALID ? -1 : partitioner.log(bucket, run.shift(i, partitioner));
+            int log = bucket == ScannedRun.INVALID ? -1 : run.log(i, partitioner);
             valid[i] = log == partition;
-            if (log > partition && log % settings.logs() == partition % settings.logs()) {
+            if (log >= 0 && log != partition && (log - partition) % settings.ledgerShards() == 0) {
                 return false;
             }
         }
@@ -239,6 +242,8 @@ final class Admission {
             Verdict verdict;
             if (!valid[i]) {
                 verdict = Verdict.INVALID;
+            } else if (lookup.isUnanswered(i)) {
+                verdict = Verdict.UNKNOWN;
             } else if (time < earliest) {
                 verdict = Verdict.TOO_LATE;
             } else if (time > latest) {
@@ -251,8 +256,9 @@ final class Admission {
             } else {
                 verdict = Verdict.ACCEPTED;
             }
-            boolean doubtful =
-                    verdict == Verdict.TOO_LATE && Math.floorDiv(time, EventFormat.NANOS_PER_SECOND) <= forgottenS;
+            boolean doubtful = verdict == Verdict.TOO_LATE
+                    && Math.floorDiv(time, EventFormat.NANOS_PER_SECOND)
+                            <= Math.max(forgottenS, lookup.formerlyForgottenThroughS(i));
             codes[i] = doubtful ? Verdict.MAY_HAVE_COUNTED : verdict.code();
             inTime[i] = verdict == Verdict.ACCEPTED;
         }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Has each event also looked up as the clusters that this one has moved from knew it. */
 final class EarlierKeys {
@@ -20,12 +21,16 @@ final class EarlierKeys {
         this.inUse = inUse;
     }
 
-    /** Appends the run's fingerprints once for each key. */
-    void fingerprint(Bytes run, Fingerprints into) {
-        for (KeySeeds key : inUse.get()) {
+    /** Appends the run's fingerprints once for each key, its own and some more, and returns those. */
+    List<KeySeeds> fingerprint(Bytes run, List<KeySeeds> more, Fingerprints into) {
+        List<KeySeeds> keys = more.isEmpty()
+                ? inUse.get()
+                : Stream.concat(inUse.get().stream(), more.stream()).distinct().toList();
+        for (KeySeeds key : keys) {
             new ScannedRun(derived.computeIfAbsent(key, seeds -> new IdentityKey(seeds.high(), seeds.low())))
                     .scan(run, into);
         }
+        return keys;
     }
 
     /** An event is found if it is under any key, and is claimed only under the cluster's own. */

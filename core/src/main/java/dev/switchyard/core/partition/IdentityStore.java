@@ -36,6 +36,11 @@ public interface IdentityStore extends IdentityLookup {
         return false;
     }
 
+    /** It has forgotten every identity that was accepted before this log time. To say an earlier one only costs look-ups. */
+    default long forgottenBeforeS() {
+        return Long.MIN_VALUE;
+    }
+
     /**
      * Says that no release before 0.3 has run since this log time. Those stored no times with identities, so the first
      * such call is what bounds the times of all that they held or forgot.

@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -226,6 +227,16 @@ public final class PartitionState {
                 : arrived().keys();
     }
 
+    /**
+     * Answers another log's question. It may be asked whenever identities may be looked up.
+     *
+     * @return as {@link IdentityLookup#find}
+     */
+    public IdentityLookup.@Nullable Search recall(
+            Recall question, IdentityLookup.@Nullable Search finished, Consumer<Bytes> reply) {
+        return question.answer(routing(), identities, carriedKeys(), finished, reply);
+    }
+
     /** An index at which a generation has closed with every identity so far; -1 until the next one has. */
     public long allIdentitiesThrough() {
         return lastEventsIndex <= closedIndex ? closedIndex : -1;
@@ -385,6 +396,7 @@ public final class PartitionState {
         return new Rehearsal(
                 settings,
                 routing().logs(settings),
+                routing().widths(),
                 partition,
                 key,
                 identities,

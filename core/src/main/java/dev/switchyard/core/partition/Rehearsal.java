@@ -6,9 +6,11 @@ import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.protocol.Widths;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +66,7 @@ public final class Rehearsal {
     Rehearsal(
             Settings settings,
             int logs,
+            Widths widths,
             int partition,
             IdentityKey key,
             IdentityLookup identities,
@@ -77,6 +80,9 @@ public final class Rehearsal {
         this.timeS = timeS;
         admission = admissionUnder(OTHER_KEY);
         while (sample.size() < SAMPLE_BYTES && event.next()) {
+            if (widths.of(Partitioner.bucket(event.tenant())) > 1) {
+                continue; // It would take a question to another log.
+            }
             EventFormat.write(
                     sample,
                     event.timeNanos(),

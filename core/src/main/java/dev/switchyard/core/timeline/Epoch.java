@@ -4,10 +4,12 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Widths;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param raisedVersion null until the first {@code upgrade finalize}
  * @param closed whether the logs take no events, as before a planned move. A log obeys as soon as it has the epoch.
  * @param levels not repeated by later epochs
+ * @param widths null until a bucket is first widened. A log obeys as soon as it has the epoch.
  */
 public record Epoch(
         long number,
@@ -34,7 +37,8 @@ public record Epoch(
         @Nullable LogCount logs,
         @Nullable Integer raisedVersion,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean closed,
-        @Nullable LevelMeters levels) {
+        @Nullable LevelMeters levels,
+        @Nullable Widths widths) {
     public Epoch {
         owners = Collections.unmodifiableMap(new TreeMap<>(owners));
         shadows = Collections.unmodifiableMap(new TreeMap<>(shadows));
@@ -55,7 +59,7 @@ public record Epoch(
             @Nullable GuardTerms guard,
             @Nullable LedgerOrder order,
             @Nullable LogCount logs) {
-        this(number, effectiveFromS, owners, shadows, guard, order, logs, null, false, null);
+        this(number, effectiveFromS, owners, shadows, guard, order, logs, null, false, null, null);
     }
 
     /** For a rule that decides the numbers of this epoch's windows. */
@@ -65,6 +69,12 @@ public record Epoch(
 
     public int logCount(Settings settings) {
         return logs == null ? settings.logs() : logs.logs();
+    }
+
+    public Partitioner partitioner(Settings settings) {
+        return settings.partitioner()
+                .withLogs(logCount(settings))
+                .with(Objects.requireNonNullElse(widths, Widths.NONE));
     }
 
     public static Epoch first(String version) {

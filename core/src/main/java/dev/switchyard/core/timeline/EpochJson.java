@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.MalformedException;
+import dev.switchyard.protocol.Widths;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,6 +53,7 @@ public final class EpochJson {
         Integer raisedVersion = null;
         boolean closed = false;
         LevelMeters levels = null;
+        Widths widths = null;
         while (in.nextToken() == JsonToken.FIELD_NAME) {
             in.nextToken();
             switch (in.currentName()) {
@@ -63,12 +65,14 @@ public final class EpochJson {
                 case "guard" -> guard = readGuard(in);
                 case "order" -> order = Json.EXACT.readValue(in, LedgerOrder.class); // Only after a repair.
                 case "raised_version" -> raisedVersion = in.getIntValue();
+                case "widths" -> widths = Widths.decode(in.getText());
                 case "closed" -> closed = in.getBooleanValue();
                 case "levels" -> levels = Json.EXACT.readValue(in, LevelMeters.class);
                 default -> throw unknown(in);
             }
         }
-        return new Epoch(number, effectiveFromS, owners, shadows, guard, order, logs, raisedVersion, closed, levels);
+        return new Epoch(
+                number, effectiveFromS, owners, shadows, guard, order, logs, raisedVersion, closed, levels, widths);
     }
 
     private static LogCount readLogs(JsonParser in) throws IOException {

@@ -2,6 +2,7 @@ package dev.switchyard.core.timeline;
 
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Widths;
 import dev.switchyard.protocol.Window;
 import java.util.Arrays;
 import java.util.List;
@@ -40,11 +41,13 @@ public record Routing(List<Epoch> epochs) {
         return closed() && epochs.stream().allMatch(Epoch::closed);
     }
 
-    /** Whether that one of its epochs does nothing but close the logs, open them again or raise the cluster version. */
+    /** Whether that one of its epochs does nothing but close the logs, open them again, widen buckets or raise the cluster version. */
     public boolean leavesJobsAlone(Epoch epoch) {
         int index = Math.toIntExact(epoch.number() - epochs.get(0).number());
         Epoch before = epochs.get(Math.max(0, index - 1));
-        return before.closed() != epoch.closed() || before.clusterVersion() != epoch.clusterVersion();
+        return before.closed() != epoch.closed()
+                || before.clusterVersion() != epoch.clusterVersion()
+                || !Objects.equals(before.widths(), epoch.widths());
     }
 
     /** The levels that the version's newest build defines. It needs every epoch. */
@@ -65,6 +68,11 @@ public record Routing(List<Epoch> epochs) {
     /** How many logs there are as of its newest epoch. */
     public int logs(Settings settings) {
         return epochs.isEmpty() ? settings.logs() : newest().logCount(settings);
+    }
+
+    /** As of its newest epoch. */
+    public Widths widths() {
+        return epochs.isEmpty() ? Widths.NONE : Objects.requireNonNullElse(newest().widths(), Widths.NONE);
     }
 
     /** By log, the tick at which it begins: 0, unless it split from another. It needs every epoch. */

@@ -1,6 +1,7 @@
 package dev.switchyard.core.timeline;
 
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Widths;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ public record Timeline(List<Run> runs, Routing routing) {
     /** With no tick yet, and an epoch in which one version owns every bucket. */
     public static Timeline founding(String version, boolean closed) {
         return EMPTY.with(
-                new Epoch(1, 0, Map.of(version, BucketSet.ALL), Map.of(), null, null, null, null, closed, null));
+                new Epoch(1, 0, Map.of(version, BucketSet.ALL), Map.of(), null, null, null, null, closed, null, null));
     }
 
     public long timeS() {
@@ -110,7 +111,8 @@ public record Timeline(List<Run> runs, Routing routing) {
                 last.logs(),
                 last.raisedVersion(),
                 last.closed(),
-                null));
+                null,
+                last.widths()));
     }
 
     /** Doubles the logs. */
@@ -122,6 +124,11 @@ public record Timeline(List<Run> runs, Routing routing) {
                 last.closed(),
                 null,
                 settings);
+    }
+
+    public Timeline withWidths(Widths widths, Settings settings) {
+        Epoch last = routing.newest();
+        return withSameOwners(last.logs(), last.raisedVersion(), last.closed(), null, widths, settings);
     }
 
     public Timeline withClusterVersion(int version, Settings settings) {
@@ -147,6 +154,16 @@ public record Timeline(List<Run> runs, Routing routing) {
             boolean closed,
             @Nullable LevelMeters levels,
             Settings settings) {
+        return withSameOwners(logs, version, closed, levels, routing.newest().widths(), settings);
+    }
+
+    private Timeline withSameOwners(
+            @Nullable LogCount logs,
+            @Nullable Integer version,
+            boolean closed,
+            @Nullable LevelMeters levels,
+            @Nullable Widths widths,
+            Settings settings) {
         Epoch last = routing.newest();
         return with(new Epoch(
                 last.number() + 1,
@@ -158,7 +175,8 @@ public record Timeline(List<Run> runs, Routing routing) {
                 logs,
                 version,
                 closed,
-                levels));
+                levels,
+                widths));
     }
 
     private Timeline with(Epoch epoch) {

@@ -20,8 +20,7 @@ class IdentityTransferTest {
             for (int event = 0; event < 1000; event++) {
                 int bucket = random.nextInt(Partitioner.BUCKETS);
                 byte[] id = ("id-" + random.nextLong()).getBytes(UTF_8);
-                assertThat(heirs.get(old.log(bucket, old.shift(id, 0, id.length))))
-                        .contains(fresh.log(bucket, fresh.shift(id, 0, id.length)));
+                assertThat(heirs.get(old.log(bucket, id, 0, id.length))).contains(fresh.log(bucket, id, 0, id.length));
             }
         }
     }

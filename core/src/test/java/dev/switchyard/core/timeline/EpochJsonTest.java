@@ -8,6 +8,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Widths;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,7 +49,8 @@ class EpochJsonTest {
                     number < 9 ? null : new LogCount(12, 4_000_000_009L),
                     number < 20 ? null : 2,
                     number % 3 == 0,
-                    number % 7 == 0 ? new LevelMeters("v2", "v2-b4", 4_000_000_001L, List.of("vcpu_seconds")) : null));
+                    number % 7 == 0 ? new LevelMeters("v2", "v2-b4", 4_000_000_001L, List.of("vcpu_seconds")) : null,
+                    number < 25 ? null : Widths.NONE.with(Map.of(7, 4), 2, 4_000_000_025L)));
         }
         assertThat(epochs).allMatch(epoch -> EpochJson.epoch(Json.encode(epoch)).equals(epoch));
         assertThat(List.of(Routing.EMPTY, new Routing(epochs)))

@@ -2,6 +2,7 @@ package dev.switchyard.server.api;
 
 import dev.switchyard.client.api.Destinations;
 import dev.switchyard.core.control.leader.Status;
+import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.server.http.Access;
 import dev.switchyard.server.http.Response;
@@ -25,11 +26,13 @@ final class DestinationRoutes {
     private record OfTenant(int bucket, List<String> nodes) {}
 
     private final Supplier<CompletableFuture<Status>> control;
+    private final Supplier<Timeline> timeline;
     private final Executor renderers;
     private @Nullable CompletableFuture<Destinations> known;
     private long askedMs;
 
-    DestinationRoutes(Supplier<CompletableFuture<Status>> control, Executor renderers) {
+    DestinationRoutes(Supplier<CompletableFuture<Status>> control, Supplier<Timeline> timeline, Executor renderers) {
+        this.timeline = timeline;
         this.control = control;
         this.renderers = renderers;
     }
@@ -49,13 +52,13 @@ final class DestinationRoutes {
     private synchronized CompletableFuture<Destinations> table() {
         if (known == null || (known.isDone() && Loops.nowMs() - askedMs >= KEPT_MS)) {
             askedMs = Loops.nowMs();
-            known = control.get().thenApplyAsync(DestinationRoutes::tableOf, renderers);
+            known = control.get().thenApplyAsync(this::tableOf, renderers);
         }
         return known;
     }
 
     /** For a log without a leader, it names the replicas, of which one will be the next. */
-    private static Destinations tableOf(Status status) {
+    private Destinations tableOf(Status status) {
         Map<String, String> addresses = new HashMap<>();
         status.nodes().forEach(node -> addresses.put(node.name(), node.host() + ":" + node.port()));
         Map<Integer, List<String>> nodesOfLog = new HashMap<>();
@@ -70,7 +73,10 @@ final class DestinationRoutes {
             }
         }
         return Destinations.of(
-                status.settings().partitioner().withLogs(nodesOfLog.size()),
+                status.settings()
+                        .partitioner()
+                        .withLogs(nodesOfLog.size())
+                        .with(timeline.get().routing().widths()),
                 log -> nodesOfLog.getOrDefault(log, List.of()));
     }
 }

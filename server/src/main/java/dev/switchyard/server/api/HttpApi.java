@@ -77,7 +77,8 @@ public final class HttpApi implements AutoCloseable {
                 node.ledger(), node.settings(), () -> node.link().timeline().timeS());
         routes.addAll(new ControlRoutes(node.control(), tenants, renderers.prompt()).routes());
         routes.addAll(new MonitoringRoutes(node, renderers.prompt()).routes());
-        routes.addAll(new DestinationRoutes(node.control()::status, renderers.prompt()).routes());
+        routes.addAll(
+                new DestinationRoutes(node.control()::status, node.link()::timeline, renderers.prompt()).routes());
         routes.addAll(StaticRoutes.routes());
         routes.addAll(moreRoutes);
         port = new HttpPort(

@@ -3,6 +3,7 @@ package dev.switchyard.server.audit;
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Widths;
 import dev.switchyard.server.partition.Replay;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +22,9 @@ public interface LedLogs {
 
     /** Whether the ledger gets, within that time, every backfill that is in the log now; or those of one bucket. */
     CompletableFuture<Boolean> hasRecorded(int log, OptionalInt bucket, Duration patience);
+
+    /** As of all that the log has applied. */
+    CompletableFuture<Widths> widths(int log);
 
     /** @param logs how many the asker knows of */
     CompletableFuture<LogDue> due(int log, int logs);

@@ -61,7 +61,12 @@ public final class LogQuestions {
         requireLeading(logs, log);
         return logs.hasRecorded(log, bucket, BackfillBacklog.PATIENCE)
                 .thenCombine(logs.due(log, count), (recorded, due) -> recorded && due.dueS() != LogDue.UNKNOWN)
-                .thenApply(recorded -> new Encoder().putBoolean(recorded).bytes());
+                .thenCombine(
+                        logs.widths(log),
+                        (recorded, widths) -> new Encoder()
+                                .putBoolean(recorded)
+                                .putVarint(bucket.isPresent() ? widths.of(bucket.getAsInt()) : 1)
+                                .bytes());
     }
 
     private static CompletableFuture<Bytes> due(Decoder in, LedLogs logs) {

@@ -3,6 +3,7 @@ package dev.switchyard.server.audit;
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Widths;
 import dev.switchyard.server.archive.ArchiveReplays;
 import dev.switchyard.server.partition.LeaderCheck;
 import dev.switchyard.server.partition.Partitions;
@@ -35,6 +36,11 @@ record NodeLogs(Partitions partitions, ArchiveReplays archive) implements LedLog
 
     private static CompletableFuture<Boolean> within(Duration patience, CompletableFuture<Void> awaited) {
         return awaited.orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS).handle((done, timeout) -> timeout == null);
+    }
+
+    @Override
+    public CompletableFuture<Widths> widths(int log) {
+        return partitions.widths(log);
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.clock.ClusterClock;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.leader.ControlLeader;
+import dev.switchyard.core.ledger.Traffic;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.Decoder;
@@ -38,6 +39,10 @@ final class ControlLeaderHost {
     private static final long STATUS_WAIT_MS = 1300;
     private static final long ASK_LEDGER_EVERY_MS = 500;
     private static final long ASK_TRAFFIC_EVERY_MS = 2000;
+    private static final long ASK_LOGS_LOAD_EVERY_MS = 10_000;
+    /** A widening is for good, and costs a question for each event until {@code remember} has passed. A quiet log is not worth it. */
+    private static final long WIDEN_FROM_EVENTS_PER_S = Long.getLong("switchyard.widenFromEventsPerS", 50_000);
+
     private static final long LEDGER_WAIT_MS = 5000;
     private static final int MAX_CALLS = 8192;
     private static final int MAX_TRAIL_ENTRIES = 10_000;
@@ -48,6 +53,7 @@ final class ControlLeaderHost {
     private final ControlState state;
     private final Replica replica;
     private final LedgerClient ledger;
+    private final long widenFromEvents;
     private final ChunkShelf shelf;
     private final ControlLeader leader;
     private final LostDecisions lost;
@@ -75,11 +81,13 @@ final class ControlLeaderHost {
         this.replica = replica;
         this.ledger = ledger;
         this.shelf = shelf;
+        widenFromEvents = WIDEN_FROM_EVENTS_PER_S * Traffic.spanS(charter.settings());
         lost = new LostDecisions(replica);
         leader = new ControlLeader(charter, state, clock, this::append, lost::forbid, Loops.nowMs());
         post(this::wake);
         askWhile(leader::watchesLedger, ASK_LEDGER_EVERY_MS, () -> askSummary(LEDGER_WAIT_MS));
         askWhile(() -> state.config().livePlan() != null, ASK_TRAFFIC_EVERY_MS, this::askTraffic);
+        askWhile(leader::maySpreadLargeTenants, ASK_LOGS_LOAD_EVERY_MS, this::spreadLargeTenants);
     }
 
     static RpcException notLeader() {
@@ -251,6 +259,11 @@ final class ControlLeaderHost {
 
     private CompletableFuture<?> askSummary(long waitMs) {
         return observe(ledger.summary(), waitMs, summary -> leader.observe(summary, Loops.nowMs()));
+    }
+
+    private CompletableFuture<?> spreadLargeTenants() {
+        return observe(
+                ledger.traffic(), LEDGER_WAIT_MS, traffic -> leader.spreadLargeTenants(traffic, widenFromEvents));
     }
 
     private CompletableFuture<?> askTraffic() {

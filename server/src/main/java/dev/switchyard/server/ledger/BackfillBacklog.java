@@ -25,6 +25,18 @@ public final class BackfillBacklog {
     private final Settings settings;
     private final AtomicInteger knownLogs;
 
+    /** @param width of the bucket that was asked about */
+    private record Said(int behind, int width) {
+        static Said decode(Bytes reply) {
+            Decoder in = new Decoder(reply);
+            return new Said(in.getBoolean() ? 0 : 1, in.getInt());
+        }
+
+        Said and(Said other) {
+            return new Said(behind + other.behind, Math.max(width, other.width));
+        }
+    }
+
     BackfillBacklog(GroupCaller caller, RemoteAdjustments adjustments, Settings settings) {
         this.caller = caller;
         this.adjustments = adjustments;
@@ -35,8 +47,9 @@ public final class BackfillBacklog {
     public CompletableFuture<Integer> logsBehind() {
         return adjustments
                 .cut()
-                .thenCompose(cut -> behind(
-                        IntStream.range(0, cut.cursors().size()), cut.cursors().size(), Bytes.EMPTY));
+                .thenCompose(cut -> ask(
+                        IntStream.range(0, cut.cursors().size()), cut.cursors().size(), Bytes.EMPTY))
+                .thenApply(Said::behind);
     }
 
     /** Of those that can hold the tenant's events. A log that has split since they were counted says that it is behind. */
@@ -53,21 +66,28 @@ public final class BackfillBacklog {
     }
 
     private CompletableFuture<Integer> behind(int bucket, int logs) {
-        return behind(
-                logsOf(bucket, settings.partitioner(), logs),
-                logs,
-                new Encoder().putVarint(bucket).bytes());
+        return behind(bucket, logs, 1);
     }
 
-    /** A backfill stays in the log that took it, so the logs from before each split count too. */
-    public static IntStream logsOf(int bucket, Partitioner founded, int logs) {
-        return IntStream.iterate(founded.logs(), count -> count <= logs, count -> 2 * count)
-                .flatMap(count -> IntStream.range(0, founded.spread())
-                        .map(way -> founded.withLogs(count).log(bucket, way * founded.stride())))
+    /** No other log takes an event of the bucket before one of these has applied the widening, and so would tell of it. */
+    private CompletableFuture<Integer> behind(int bucket, int logs, int width) {
+        return ask(
+                        logsOf(bucket, settings, logs, width),
+                        logs,
+                        new Encoder().putVarint(bucket).bytes())
+                .thenCompose(said -> said.width > width
+                        ? behind(bucket, logs, said.width)
+                        : CompletableFuture.completedFuture(said.behind));
+    }
+
+    /** An event stays in the log that took it, so the logs from before each split count too. */
+    public static IntStream logsOf(int bucket, Settings settings, int logs, int width) {
+        return IntStream.iterate(settings.logs(), count -> count <= logs, count -> 2 * count)
+                .flatMap(count -> settings.partitioner().withLogs(count).places(bucket, width, settings.ledgerShards()))
                 .distinct();
     }
 
-    private CompletableFuture<Integer> behind(IntStream logs, int count, Bytes bucket) {
+    private CompletableFuture<Said> ask(IntStream logs, int count, Bytes bucket) {
         return logs.mapToObj(log -> caller.call(
                                 GroupId.partition(log),
                                 METHOD,
@@ -77,7 +97,9 @@ public final class BackfillBacklog {
                                         .putVarint(count)
                                         .putRaw(bucket)
                                         .bytes())
-                        .thenApply(reply -> new Decoder(reply).getBoolean() ? 0 : 1))
-                .reduce(CompletableFuture.completedFuture(0), (some, more) -> some.thenCombine(more, Integer::sum));
+                        .thenApply(Said::decode))
+                .reduce(
+                        CompletableFuture.completedFuture(new Said(0, 1)),
+                        (some, more) -> some.thenCombine(more, Said::and));
     }
 }

@@ -13,7 +13,7 @@ import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Widths;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.http.Access;
@@ -102,9 +102,9 @@ public final class BackupRoutes {
     }
 
     private List<WaitingBackfills> waiting(List<Optional<LogDue>> dues, List<BackfillCursor> cursors, long nowS) {
-        Partitioner founded = charter.settings().partitioner();
+        Widths widths = link.timeline().routing().widths();
         BucketSet unheard = BucketSet.of(BucketSet.ALL.stream()
-                .filter(bucket -> BackfillBacklog.logsOf(bucket, founded, dues.size())
+                .filter(bucket -> BackfillBacklog.logsOf(bucket, charter.settings(), dues.size(), widths.of(bucket))
                         .anyMatch(log -> dues.get(log).isEmpty())));
         Stream<WaitingBackfills> heard = IntStream.range(0, dues.size())
                 .boxed()

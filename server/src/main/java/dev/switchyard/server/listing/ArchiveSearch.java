@@ -55,7 +55,7 @@ public final class ArchiveSearch implements AutoCloseable {
             page.reach(view.newest().throughS());
         }
         boolean ended = page.cursor().loggedS() > Math.max(wanted.lastInTimeS(), log.lastBackfillS());
-        return LogPage.of(page, ended && !page.isFull(), log.routing().logs(settings));
+        return LogPage.of(page, ended && !page.isFull(), order, log.routing(), settings);
     }
 
     /** Returns whether the archive has no more. */

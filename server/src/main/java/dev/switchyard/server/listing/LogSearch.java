@@ -67,7 +67,7 @@ public final class LogSearch implements AutoCloseable {
         long lastS = Math.max(order.query().among(settings).lastInTimeS(), extent.lastBackfillS());
         try {
             boolean ended = order.limit() > 0 && walk(order.after().log(), from, extent.index(), lastS, page);
-            return LogPage.of(page, ended, extent.routing().logs(settings));
+            return LogPage.of(page, ended, order, extent.routing(), settings);
         } catch (IOException e) {
             return LogPage.refused(503, "log " + order.after().log() + " could not be read: " + e.getMessage());
         }

@@ -116,10 +116,12 @@ public final class TenantEventsRoute {
         private final long untilMs = caller.nowMs() + LogSearch.TURN_MS;
         private int count;
         private int logs = link.timeline().routing().logs(charter.settings());
+        private final int width;
 
         Listing(EventQuery query, int limit) {
             this.query = query;
             this.limit = limit;
+            width = link.timeline().routing().widths().of(Partitioner.bucket(query.tenant()));
         }
 
         /** Nothing is listed unless all of the tenant's logs have the span. */
@@ -136,6 +138,10 @@ public final class TenantEventsRoute {
                 body.putUtf8(count > 0 && outcome.count() > 0 ? "," : "").putRaw(page.events());
                 count += outcome.count();
                 logs = Math.max(logs, outcome.logs());
+                if (outcome.width() > width) {
+                    // Some of the new logs may come before this one.
+                    throw new Problem(503, "this tenant has just been spread over more logs; try again");
+                }
                 EventCursor next = outcome.next() != null
                         ? outcome.next()
                         : startsAfter(after.log()).findFirst().orElse(null);
@@ -149,7 +155,7 @@ public final class TenantEventsRoute {
 
         private Stream<EventCursor> startsAfter(int log) {
             Settings settings = charter.settings();
-            return BackfillBacklog.logsOf(Partitioner.bucket(query.tenant()), settings.partitioner(), logs)
+            return BackfillBacklog.logsOf(Partitioner.bucket(query.tenant()), settings, logs, width)
                     .filter(later -> later > log)
                     .sorted()
                     .mapToObj(

@@ -9,6 +9,7 @@ import dev.switchyard.core.partition.CarriedIdentities;
 import dev.switchyard.core.partition.KeySeeds;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.partition.PartitionState;
+import dev.switchyard.core.partition.Recall;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -48,6 +49,10 @@ public record IdentityRoutes(Charter charter, Partitions partitions, GroupCaller
     public List<Route> serve(RpcRegistry peerPort) {
         peerPort.register(READ, body -> read(new Decoder(body)));
         peerPort.register(TAKE, body -> take(new Decoder(body)));
+        peerPort.register(Recalls.METHOD, body -> {
+            Decoder in = new Decoder(body);
+            return led(in.getInt()).recall(Recall.decode(in.getRest()));
+        });
         return List.of(
                 Route.get("/v1/backup/identities", Access.OPERATE, this::backUp).withQuery("log", "from"),
                 Route.post("/v1/restore/identities", Access.OPERATE, this::restore)

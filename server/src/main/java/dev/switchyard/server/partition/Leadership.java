@@ -5,9 +5,13 @@ import dev.switchyard.core.feed.CommitLine;
 import dev.switchyard.core.feed.LaneFeeders;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.partition.Deferred;
+import dev.switchyard.core.partition.IdentityLookup;
+import dev.switchyard.core.partition.Inquiry;
 import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.PartitionLeader;
+import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.partition.PreparedRun;
+import dev.switchyard.core.partition.Recall;
 import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Timeline;
@@ -87,12 +91,37 @@ final class Leadership implements CommitLine.Subscriber {
     private void judge(Supplier<@Nullable Deferred> attempt, Consumer<Verdicts> reply) {
         try {
             Deferred run = attempt.get();
-            if (run != null) {
-                node.longMemory().search(run, source.loop(), () -> runs.add(() -> judge(() -> resume(run), reply)));
+            if (run == null) {
+                return;
+            }
+            Runnable again = () -> runs.add(() -> judge(() -> resume(run), reply));
+            if (run.search() instanceof Inquiry inquiry) {
+                inquiry.ask(new Recalls(node.caller(), source.loop()), again);
+            } else if (!node.longMemory().search(run.search(), run.run().length(), source.loop(), again)) {
+                reply.accept(Verdicts.of(Verdicts.Outcome.OVERLOADED));
             }
         } catch (UncheckedIOException e) {
             onUnread.accept(e);
             reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
+        }
+    }
+
+    /** See {@link PartitionState#recall}. */
+    void recall(Recall question, IdentityLookup.@Nullable Search finished, Consumer<Bytes> reply) {
+        if (over) {
+            reply.accept(Bytes.EMPTY);
+            return;
+        }
+        try {
+            IdentityLookup.Search search = source.state().recall(question, finished, reply);
+            if (search != null
+                    && !node.longMemory()
+                            .search(search, question.bytes(), source.loop(), () -> recall(question, search, reply))) {
+                reply.accept(Bytes.EMPTY);
+            }
+        } catch (UncheckedIOException e) {
+            onUnread.accept(e);
+            reply.accept(Bytes.EMPTY);
         }
     }
 

@@ -1,7 +1,6 @@
 package dev.switchyard.server.partition;
 
-import dev.switchyard.core.partition.Deferred;
-import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.core.partition.IdentityLookup;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.storage.identity.Allowance;
 import java.util.concurrent.Executor;
@@ -37,22 +36,21 @@ final class LongMemory implements AutoCloseable {
         return inheritance.throughS();
     }
 
-    /** Runs the search, and then {@code resume} on the loop; or turns the run away. */
-    void search(Deferred run, Executor loop, Runnable resume) {
-        int bytes = run.run().length();
+    /** Runs the search, and then {@code resume} on the loop; or returns false, if too many bytes wait already. */
+    boolean search(IdentityLookup.Search search, int bytes, Executor loop, Runnable resume) {
         if (waitingBytes.get() > mostWaitingBytes) {
-            run.reply().accept(Verdicts.of(Verdicts.Outcome.OVERLOADED));
-            return;
+            return false;
         }
         waitingBytes.addAndGet(bytes);
         searchers.execute(() -> {
             try {
-                run.search().run();
+                search.run();
             } finally {
                 waitingBytes.addAndGet(-bytes);
                 loop.execute(resume);
             }
         });
+        return true;
     }
 
     @Override

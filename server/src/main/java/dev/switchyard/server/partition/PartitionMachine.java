@@ -7,6 +7,7 @@ import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.partition.PreparedRun;
+import dev.switchyard.core.partition.Recall;
 import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
@@ -438,6 +439,19 @@ final class PartitionMachine implements ReplicatedMachine {
                 reply.complete(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
             } else {
                 leading.keep(run, reply::complete);
+            }
+        });
+        return reply;
+    }
+
+    CompletableFuture<Bytes> recall(Recall question) {
+        CompletableFuture<Bytes> reply = new CompletableFuture<>();
+        loop.execute(() -> {
+            Leadership leading = leadership;
+            if (leading == null) {
+                reply.complete(Bytes.EMPTY);
+            } else {
+                leading.recall(question, null, reply::complete);
             }
         });
         return reply;

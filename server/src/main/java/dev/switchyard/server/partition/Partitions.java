@@ -18,6 +18,7 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.protocol.Widths;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.routing.PartitionIngress;
@@ -39,6 +40,7 @@ import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.SideWorkers;
 import dev.switchyard.server.worker.Workers;
 import dev.switchyard.storage.identity.Allowance;
+import dev.switchyard.transport.GroupCaller;
 import dev.switchyard.transport.RpcException;
 import java.nio.file.Path;
 import java.time.Clock;
@@ -89,6 +91,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
             Settings settings,
             IdentityKey key,
             ClusterLink link,
+            GroupCaller caller,
             DiskSpace disk,
             TimelineFeed timeline,
             Workers workers,
@@ -139,6 +142,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
             Path folder,
             NodeConfig config,
             ClusterLink link,
+            GroupCaller caller,
             Clock wall,
             DiskSpace disk,
             StrainGauge gauge,
@@ -164,6 +168,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
                 charter.settings(),
                 key,
                 link,
+                caller,
                 disk,
                 timeline,
                 workers,
@@ -354,6 +359,10 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
 
     public CompletableFuture<LogDue> due(int partition, int logs) {
         return machine(partition).ask((state, identities) -> LogDue.of(state, shared.settings(), logs));
+    }
+
+    public CompletableFuture<Widths> widths(int partition) {
+        return machine(partition).ask((state, identities) -> state.routing().widths());
     }
 
     PartitionMachine machine(int partition) {

@@ -9,7 +9,9 @@ import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Widths;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +29,7 @@ import java.util.stream.Stream;
  */
 public final class AcceptedEvents {
     /** {@code served} counts the partition's batches with ticks so far, which leaves out jumps and backlogs. */
-    record Acceptance(Usage event, int partition, long loggedAtS, long served, boolean backfilled) {}
+    record Acceptance(Usage event, int partition, long loggedAtS, long served, boolean backfilled, Widths widths) {}
 
     record Backfilled(Usage event, int partition, long serial, int place) {}
 
@@ -41,6 +43,7 @@ public final class AcceptedEvents {
         long served;
         int backfills;
         int logs;
+        Widths widths = Widths.NONE;
     }
 
     private final Settings settings;
@@ -57,11 +60,12 @@ public final class AcceptedEvents {
     }
 
     /** Call it as control commits a split. */
-    void split(LogCount split) {
+    void split(LogCount split, Widths widths) {
         while (partitions.size() < split.logs()) {
             Partition born = new Partition();
             born.index = split.firstIndex();
             born.timeS = split.sinceS();
+            born.widths = widths;
             born.logs = split.logs();
             partitions.add(born);
         }
@@ -71,6 +75,7 @@ public final class AcceptedEvents {
     private void bequeath(int number, Advance advance) {
         Partition parent = partitions.get(number);
         for (Epoch epoch : advance.epochs()) {
+            parent.widths = epoch.partitioner(settings).widths();
             LogCount split = epoch.logs();
             if (split != null && split.logs() > parent.logs) {
                 parent.logs = split.logs();
@@ -120,7 +125,8 @@ public final class AcceptedEvents {
                             each.matches(logged.timeNanos(), logged.value().toBigDecimal()))
                     .findAny()
                     .orElseThrow(() -> new Violation("the log holds " + identity + " as nobody sent it"));
-            Acceptance acceptance = new Acceptance(event, partition, timeS(partition), served(partition), late);
+            Acceptance acceptance = new Acceptance(
+                    event, partition, timeS(partition), served(partition), late, partitions.get(partition).widths);
             listener.accept(acceptance);
             byIdentity.computeIfAbsent(identity, key -> new ArrayList<>()).add(acceptance);
             if (late) {
@@ -175,13 +181,14 @@ public final class AcceptedEvents {
         return partitions.get(partition).timeS;
     }
 
-    /** In the log that now takes the event. */
-    long served(Usage event) {
-        EventReader reader = new EventReader(Usage.encode(List.of(event)));
+    /** In the log that now answers for its identity. */
+    long served(Acceptance accepted) {
+        Partitioner partitioner = settings.partitioner().with(accepted.widths);
+        EventReader reader = new EventReader(Usage.encode(List.of(accepted.event)));
         reader.next();
-        int log = settings.partitioner().log(reader);
+        int log = partitioner.log(reader);
         for (int logs = 2 * settings.logs(); logs <= partitions.get(log).logs; logs *= 2) {
-            log = settings.partitioner().withLogs(logs).log(reader);
+            log = partitioner.withLogs(logs).log(reader);
         }
         return served(log);
     }

@@ -59,7 +59,7 @@ final class EventsCountOnce {
     /** For more than {@code lateness} after both its time and its acceptance, and outages do not count. */
     private boolean isRemembered(AcceptedEvents.Acceptance accepted, long timeS) {
         return timeS <= Math.max(accepted.event().timeS(), accepted.loggedAtS()) + settings.latenessS()
-                || events.served(accepted.event()) - accepted.served() <= settings.latenessS();
+                || events.served(accepted) - accepted.served() <= settings.latenessS();
     }
 
     private boolean isLate(Usage event, long timeS) {

@@ -233,7 +233,7 @@ public final class Referee {
                 });
         Births births = decisions.state().roster().births();
         if (births != null) {
-            events.split(births.count());
+            events.split(births.count(), decisions.state().timeline().routing().widths());
         }
         long timeS = decisions.state().timeline().timeS();
         Violation.unless(timeS >= beforeS, "log time went back from %d to %d", beforeS, timeS);

@@ -20,7 +20,7 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
 
     private record Print(long high, long low) {}
 
-    private record Generation(long lastIndex, long keepThrough, long latestS, Set<Print> prints) {}
+    private record Generation(long lastIndex, long keepThrough, long latestS, long openedAtS, Set<Print> prints) {}
 
     private final World world;
     private final LongSupplier inheritedThroughS;
@@ -31,6 +31,7 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
     private long coveredIndex = -1;
     private long openLatestS = Long.MIN_VALUE;
     private long forgottenThroughS = Long.MIN_VALUE;
+    private long openedAtS;
     private long served;
 
     static final class Disk implements IdentityDisk {
@@ -126,6 +127,11 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
     }
 
     @Override
+    public long forgottenBeforeS() {
+        return closed.isEmpty() ? openedAtS : closed.get(0).openedAtS;
+    }
+
+    @Override
     public void dropClaims() {
         claims.clear();
     }
@@ -134,12 +140,13 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
     public void closeGeneration(long index, long keepThrough, long logTimeS) {
         if (!covers(index)) {
             if (!open.isEmpty()) {
-                closed.add(new Generation(index, keepThrough, openLatestS, open));
+                closed.add(new Generation(index, keepThrough, openLatestS, openedAtS, open));
             }
             open = new HashSet<>();
             openLatestS = Long.MIN_VALUE;
             coveredIndex = index;
         }
+        openedAtS = logTimeS;
     }
 
     @Override

@@ -10,12 +10,15 @@ import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.Deferred;
+import dev.switchyard.core.partition.IdentityLookup;
 import dev.switchyard.core.partition.IdentityStore;
 import dev.switchyard.core.partition.Inheritance;
+import dev.switchyard.core.partition.Inquiry;
 import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.ParkingRoom;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.partition.PartitionState;
+import dev.switchyard.core.partition.Recall;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
@@ -200,16 +203,39 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     /** Other runs are judged, and identities are forgotten, while a run waits for the disk. */
     private void searchFor(PartitionLeader asked, @Nullable Deferred run) {
         if (run != null) {
-            machine.after(world.chance(0.9) ? world.between(0, 20) : world.between(0, 1500), () -> {
-                run.search().run();
+            Runnable resume = () -> {
                 if (asked.equals(leader)) {
                     searchFor(asked, asked.resume(run, machine.wallMs(), world.nowMs()));
                 } else {
                     run.reply().accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
                 }
-            });
+            };
+            if (run.search() instanceof Inquiry inquiry) {
+                inquiry.ask(new FormerLogCalls(node.cluster, machine), resume);
+            } else {
+                search(run.search(), resume);
+            }
         }
         poll();
+    }
+
+    private void search(IdentityLookup.Search search, Runnable then) {
+        machine.after(world.chance(0.9) ? world.between(0, 20) : world.between(0, 1500), () -> {
+            search.run();
+            then.run();
+        });
+    }
+
+    void recall(Recall question, IdentityLookup.@Nullable Search finished, Consumer<Bytes> reply) {
+        PartitionLeader asked = leader;
+        IdentityLookup.Search search = asked == null ? null : state.recall(question, finished, reply);
+        if (search != null) {
+            search(search, () -> {
+                if (Objects.equals(asked, leader)) {
+                    recall(question, search, reply);
+                }
+            });
+        }
     }
 
     private void poll() {

@@ -4,6 +4,7 @@ import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Widths;
 import dev.switchyard.server.audit.LedLogs;
 import dev.switchyard.server.audit.LogQuestions;
 import dev.switchyard.server.ledger.LedgerQuestions;
@@ -78,6 +79,11 @@ final class PeerPort implements LedLogs {
         return done.getAsBoolean() || leftMs <= 0
                 ? CompletableFuture.completedFuture(done.getAsBoolean())
                 : node.machine.pause(LOOK_EVERY_MS).thenCompose(paused -> within(leftMs - LOOK_EVERY_MS, done));
+    }
+
+    @Override
+    public CompletableFuture<Widths> widths(int log) {
+        return CompletableFuture.completedFuture(log(log).state().routing().widths());
     }
 
     @Override

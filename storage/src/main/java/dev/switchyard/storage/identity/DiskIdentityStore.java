@@ -228,6 +228,12 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     }
 
     @Override
+    public long forgottenBeforeS() {
+        long sinceS = forgetting.extent().rememberedSinceS();
+        return sinceS == Extent.UNKNOWN_S ? Long.MIN_VALUE : sinceS;
+    }
+
+    @Override
     public boolean hasForgotten(long logIndex) {
         return logIndex <= forgetting.extent().forgottenThrough();
     }

@@ -17,6 +17,7 @@ import dev.switchyard.core.control.balance.LoadHistory;
 import dev.switchyard.core.control.balance.LogSplitter;
 import dev.switchyard.core.control.balance.ReplicaBalancer;
 import dev.switchyard.core.control.balance.ReplicaInstruction;
+import dev.switchyard.core.control.balance.Widener;
 import dev.switchyard.core.control.clock.ClockNews;
 import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.clock.ClusterClock;
@@ -31,6 +32,7 @@ import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Partitioner;
 import java.util.ArrayList;
@@ -64,6 +66,7 @@ public final class ControlLeader {
 
     private static final long LEDGER_FRESH_MS = 3000;
     private static final long TRAFFIC_FRESH_MS = 30_000;
+    private static final long BETWEEN_WIDENINGS_S = 30;
 
     private final Charter charter;
     private final ControlState state;
@@ -232,6 +235,24 @@ public final class ControlLeader {
     public void observeTraffic(long[] byBucket, long nowMs) {
         traffic = byBucket;
         trafficAtMs = nowMs;
+    }
+
+    /** See {@link Widener#choose}. */
+    public void spreadLargeTenants(long[] byBucket, long leastEvents) {
+        if (maySpreadLargeTenants()) {
+            Partitioner partitioner = state.timeline.routing().newest().partitioner(state.settings);
+            Map<Integer, Integer> wider = Widener.choose(partitioner, state.settings, byBucket, leastEvents);
+            if (!wider.isEmpty()) {
+                propose(new Change.Widen(wider));
+            }
+        }
+    }
+
+    public boolean maySpreadLargeTenants() {
+        Routing routing = state.timeline.routing();
+        return routing.logs(state.settings) >= Widener.LEAST_LOGS
+                && !routing.closed()
+                && state.timeS() > routing.widths().sinceS() + BETWEEN_WIDENINGS_S;
     }
 
     /** The reply comes at most once, and not at all if this leader is deposed first. */

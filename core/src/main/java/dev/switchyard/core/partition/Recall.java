@@ -1,0 +1,95 @@
+package dev.switchyard.core.partition;
+
+import dev.switchyard.core.block.Fingerprints;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One log's question to another: which of these identities did you accept, before their buckets were widened? */
+public final class Recall {
+    private static final int FORMAT = 1;
+
+    private final long widthsSinceS;
+    private final Fingerprints identities;
+
+    /**
+     * @param forgottenThroughS see {@link IdentityLookup#forgottenThroughS}
+     * @param forgottenBeforeS see {@link IdentityStore#forgottenBeforeS}
+     * @param keys of the earlier clusters, under which it may hold an identity too
+     */
+    record Answer(BitSet found, long forgottenThroughS, long forgottenBeforeS, List<KeySeeds> keys) {
+        Bytes encode() {
+            Encoder out = new Encoder().putByte(FORMAT).putBytes(Bytes.of(found.toByteArray()));
+            out.putSigned(forgottenThroughS).putSigned(forgottenBeforeS);
+            out.putList(keys, key -> key.write(out));
+            return out.bytes();
+        }
+
+        static Answer decode(Bytes bytes) {
+            Decoder in = new Decoder(bytes).expectFormat(FORMAT, "an answer about identities");
+            BitSet found = BitSet.valueOf(in.getBytes().copy());
+            long forgottenThroughS = in.getSigned();
+            long forgottenBeforeS = in.getSigned();
+            return new Answer(found, forgottenThroughS, forgottenBeforeS, in.getList(KeySeeds::read));
+        }
+    }
+
+    Recall(long widthsSinceS, Fingerprints identities) {
+        this.widthsSinceS = widthsSinceS;
+        this.identities = identities;
+    }
+
+    Bytes encode() {
+        return new Encoder()
+                .putByte(FORMAT)
+                .putVarint(widthsSinceS)
+                .putRaw(identities.toBytes(Integer.MAX_VALUE))
+                .bytes();
+    }
+
+    public int bytes() {
+        return 2 * Long.BYTES * identities.size();
+    }
+
+    public static Recall decode(Bytes bytes) {
+        Decoder in = new Decoder(bytes).expectFormat(FORMAT, "a question about identities");
+        long widthsSinceS = in.getVarint();
+        Fingerprints identities = new Fingerprints();
+        identities.setTo(in.getRest());
+        return new Recall(widthsSinceS, identities);
+    }
+
+    /**
+     * Once a log has applied the widening, it can accept none of these identities, so any replica's answer is final and needs no
+     * quorum. Until then the reply is empty.
+     */
+    IdentityLookup.@Nullable Search answer(
+            Routing applied,
+            IdentityStore store,
+            List<KeySeeds> carriedKeys,
+            IdentityLookup.@Nullable Search finished,
+            Consumer<Bytes> reply) {
+        if (applied.widths().sinceS() < widthsSinceS) {
+            reply.accept(Bytes.EMPTY);
+            return null;
+        }
+        boolean[] found = new boolean[identities.size()];
+        IdentityLookup.Search search = store.find(identities, found, finished);
+        if (search == null) {
+            BitSet bits = new BitSet();
+            for (int i = 0; i < found.length; i++) {
+                bits.set(i, found[i]);
+            }
+            // A restore adds identities after the widening.
+            boolean restores = applied.closed() || !carriedKeys.isEmpty();
+            long beforeS = restores ? Long.MIN_VALUE : store.forgottenBeforeS();
+            reply.accept(new Answer(bits, store.forgottenThroughS(), beforeS, carriedKeys).encode());
+        }
+        return search;
+    }
+}
