@@ -62,7 +62,7 @@ record Part(List<Sender> senders, int slices) {
         return slices;
     }
 
-    private static int slicesOf(double share, int parts) {
+    static int slicesOf(double share, int parts) {
         return (int) Math.min(parts, Math.ceil(share * parts * GRAIN));
     }
 }

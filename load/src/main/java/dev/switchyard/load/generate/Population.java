@@ -6,7 +6,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -24,6 +26,7 @@ public final class Population {
 
     private final List<String> tenants = new ArrayList<>();
     private final Map<String, Integer> ranks = new HashMap<>();
+    private final Set<String> slicedTenants;
     private final List<String> sources;
     private final Shape.Fields fields;
     private final int[] buckets;
@@ -52,7 +55,12 @@ public final class Population {
         int[] allBuckets = IntStream.range(0, shape.tenants)
                 .map(rank -> Partitioner.bucket(name(rank)))
                 .toArray();
-        Part part = Part.of(shape.part - 1, shape.parts, ZipfTable.shares(shape.tenants, shape.hugeShare), allBuckets);
+        double[] allShares = ZipfTable.shares(shape.tenants, shape.hugeShare);
+        slicedTenants = IntStream.range(0, shape.tenants)
+                .filter(rank -> Part.slicesOf(allShares[rank], shape.parts) > 1)
+                .mapToObj(this::name)
+                .collect(Collectors.toSet());
+        Part part = Part.of(shape.part - 1, shape.parts, allShares, allBuckets);
         Shape.require(!part.senders().isEmpty(), "there are too few tenants for so many parts");
         for (Part.Sender sender : part.senders()) {
             tenants.add(name(sender.rank()));
@@ -165,9 +173,8 @@ public final class Population {
 
     /** Whether no other load may send for this tenant. */
     public boolean claims(String tenant) {
-        Integer rank = ranks.get(tenant);
-        if (rank != null) {
-            return rank * meters >= slicedSeries;
+        if (ranks.containsKey(tenant) || slicedTenants.contains(tenant)) {
+            return !slicedTenants.contains(tenant);
         }
         int bucket = Partitioner.bucket(tenant);
         return tenant.startsWith(prefix)

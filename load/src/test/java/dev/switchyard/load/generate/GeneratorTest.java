@@ -22,6 +22,21 @@ class GeneratorTest {
     private static final int EVENTS = 400_000;
 
     @Test
+    void noPartTakesATenantThatAnotherSendsForAsItsOwn() {
+        List<Population> parts = IntStream.rangeClosed(1, 6)
+                .mapToObj(part ->
+                        new Population(new Shape().tenants(40_000).prefix("big").part(part, 6)))
+                .toList();
+        for (Population part : parts) {
+            assertThat(parts.stream()
+                            .filter(other -> !other.equals(part))
+                            .flatMap(other -> other.tenants().stream())
+                            .filter(part::claims))
+                    .isEmpty();
+        }
+    }
+
+    @Test
     void seedAndStreamDecideTheEvents() {
         assertThat(events(new Shape().seed(7), 1).idLow).isEqualTo(events(new Shape().seed(7), 1).idLow);
         assertThat(events(new Shape().seed(7), 1).idLow[0])
