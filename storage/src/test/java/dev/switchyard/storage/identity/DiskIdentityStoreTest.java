@@ -163,6 +163,23 @@ class DiskIdentityStoreTest {
         }
     }
 
+    /** A known issue: this is expected to fail once a store can make do without the damaged block. */
+    @Test
+    void aSnapshotWithADamagedSegmentThatHasNoIndexYetCannotBeLoaded() throws IOException {
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        long index;
+        try (DiskIdentityStore store = open(null, -1)) {
+            index = fill(store, 3, 5000, 10);
+            try (IdentitySnapshot files = store.snapshot(index)) {
+                files.writeTo(snapshot);
+            }
+        }
+        open(snapshot, index).close();
+
+        flipLastEntry(Folders.list(snapshot, Segment.FILE_PREFIX).get(0));
+        assertThatThrownBy(() -> open(snapshot, index).close()).isInstanceOf(DamagedFileException.class);
+    }
+
     /** A link to itself fails to open, as any file does for lack of descriptors or permission, and even for root. */
     @Test
     void aFileThatCannotBeOpenedIsNeitherTakenForDamageNorDeleted() throws IOException {
