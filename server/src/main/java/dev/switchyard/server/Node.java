@@ -16,7 +16,9 @@ import dev.switchyard.server.api.reads.ReadServices;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.archive.ArchiveReplays;
 import dev.switchyard.server.archive.Archivers;
+import dev.switchyard.server.archive.HistoryCopy;
 import dev.switchyard.server.archive.NodeArchive;
+import dev.switchyard.server.archive.RestoreRoutes;
 import dev.switchyard.server.audit.Audits;
 import dev.switchyard.server.audit.BackfillMender;
 import dev.switchyard.server.audit.BacklogRoute;
@@ -202,8 +204,7 @@ public final class Node implements AutoCloseable {
 
         StoredLogs storedLogs = new StoredLogs(partitions, host::replicas);
         keep(new LogSearch(settings, storedLogs, keep(new ArchiveSearch(settings, archive)), peerPort));
-        control.onChange(
-                keep(new Archivers(config.charter(), control, archive, storedLogs, control.archiveProgress()))::look);
+        RestoreRoutes restore = new RestoreRoutes(config.charter(), control, partitions, storedLogs, caller);
         NodeMetrics metrics = new NodeMetrics();
         metrics.watch(budget);
         metrics.gauge(
@@ -233,9 +234,9 @@ public final class Node implements AutoCloseable {
                 new Refusals(config, rpc, caller, control, partitions),
                 turnstile,
                 pressure,
-                metrics.counting(partitions),
-                metrics.counting(partitions::backfill),
-                metrics.counting(partitions::billLate)));
+                metrics.counting(restore.gated(partitions)),
+                metrics.counting(restore.gated(partitions::backfill)),
+                metrics.counting(restore.gated(partitions::billLate))));
         RpcServer clientPort = keep(new RpcServer(
                 clientNetwork.loops(), ingest::admits, Ingest.MAX_REQUEST_BYTES, tls == null ? null : tls.server()));
         clientPort.requireVersion(control::knownVersion);
@@ -281,7 +282,16 @@ public final class Node implements AutoCloseable {
         routes.addAll(new IdentityRoutes(config.charter(), partitions, caller).serve(peerPort));
         routes.addAll(RefusalRoutes.of(ingest.refusals()));
         routes.addAll(new TenantEventsRoute(config.charter(), control, ledger, caller).routes());
-        routes.addAll(new BackupRoutes(config.charter(), control, ledger).routes(reads));
+        BackupRoutes backups = new BackupRoutes(config.charter(), control, ledger);
+        routes.addAll(backups.routes(reads));
+        routes.addAll(restore.serve(peerPort));
+        control.onChange(keep(new Archivers(
+                config.charter(),
+                control,
+                archive,
+                storedLogs,
+                new HistoryCopy.Cluster(control, backups, reads),
+                control.archiveProgress()))::look);
         routes.addAll(new AdjustedRowsRoute(ledger, settings).routes(reads));
         keep(new HttpApi(senders, tls == null ? null : tls.server(), services, routes))
                 .listen(config.bindHost(), port, connections);

@@ -46,7 +46,7 @@ public final class ChaosCommand implements Subcommand {
     private static final Retention RETENTION = new Retention(15, Map.of());
 
     /** Its nodes live too briefly for the optimizing compiler to pay off. */
-    private static final String QUICK_START = "-XX:TieredStopAtLevel=1";
+    static final String QUICK_START = "-XX:TieredStopAtLevel=1";
 
     @Mixin
     private Connection cluster = new Connection();
@@ -98,6 +98,12 @@ public final class ChaosCommand implements Subcommand {
             description = "Where to keep the record. Default: a new temporary file, kept only if a promise is broken.")
     private @Nullable Path recordFile;
 
+    @Option(
+            names = "--lose-cluster",
+            description =
+                    "In place of the other faults: destroy every node, twice, restore from the archive, and check every invoice.")
+    private boolean loseCluster;
+
     @Option(names = "--check", paramLabel = "FILE", description = "Only check a record that was made earlier.")
     private @Nullable Path earlier;
 
@@ -114,9 +120,22 @@ public final class ChaosCommand implements Subcommand {
             throw Failure.wrongCall((faults != null ? "--faults" : "--upgrade-from")
                     + " is only for a cluster of its own; leave out --dir and --url");
         }
+        if (loseCluster) {
+            return loseCluster();
+        }
         Report report = earlier != null ? Checker.check(History.read(earlier)) : recordAndCheck();
         out.result(report, report.describe());
         return report.kept() ? 0 : Failure.REFUSED;
+    }
+
+    private int loseCluster() throws IOException, InterruptedException {
+        if (cluster.isGiven() || faults != null || previous != null || earlier != null) {
+            throw Failure.wrongCall(
+                    "--lose-cluster starts clusters of its own, and takes only --seed, --rate and --port");
+        }
+        LostCluster.Result result = new LostCluster(seed, rate, firstPort(), out::note).run();
+        out.result(result, result.describe());
+        return result.kept() ? 0 : Failure.REFUSED;
     }
 
     private Report recordAndCheck() throws IOException, InterruptedException {
@@ -139,8 +158,12 @@ public final class ChaosCommand implements Subcommand {
         return Checker.check(History.read(file));
     }
 
+    private int firstPort() {
+        return port == null ? Ports.freeRange(nodes * Member.PORTS) : port;
+    }
+
     private Report inflict(Path file) throws IOException, InterruptedException {
-        int firstPort = port == null ? Ports.freeRange(nodes * Member.PORTS) : port;
+        int firstPort = firstPort();
         Settings settings =
                 Settings.of(List.of(2L, 6L), 12, 3, 1, nodes).withSpread(1).withLedgerShards(seed % 2 == 0 ? nodes : 1);
         ClusterSpec spec = new ClusterSpec(nodes, firstPort, settings, RETENTION, false);

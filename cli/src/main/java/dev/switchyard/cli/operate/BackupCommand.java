@@ -9,17 +9,13 @@ import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.LateEvents;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupParser;
-import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.BackupRecord.End;
-import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.backup.BackupRecord.Start;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.control.Command.Close;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -168,23 +164,20 @@ public final class BackupCommand extends ClusterCommand {
     }
 
     private void save(ClusterApi api, Start start, boolean leavesLate) throws IOException {
-        written = new BackupParser();
-        PrivateFiles.write(file, draft -> {
-            append(BackupFormat.preamble(), draft);
-            append(start, draft);
+        PrivateFiles.write(file, bytes -> {
+            BackupWriter draft = new BackupWriter(start, bytes);
+            written = draft.written;
             if (Files.exists(file)) {
                 copyEarlier(start, draft);
             }
             fetch(api, start.history().position(), draft);
             fetchAdjustments(api, start.adjustedThrough(), draft);
-            append(
-                    new End(
-                            written.windows(),
-                            api.get("/v1/backup", Start.class).history().kept(),
-                            leavesLate),
-                    draft);
+            draft.append(new End(
+                    written.windows(),
+                    api.get("/v1/backup", Start.class).history().kept(),
+                    leavesLate));
             if (BackupFile.carriesIdentities(start)) {
-                identities = IdentityBackup.append(api, written.offset(), draft);
+                identities = IdentityBackup.append(api, written.offset(), bytes);
             }
         });
     }
@@ -254,7 +247,7 @@ public final class BackupCommand extends ClusterCommand {
         return start.unsealed() + " windows with events are not sealed yet, and so are not in it.";
     }
 
-    private void copyEarlier(Start now, OutputStream draft) throws IOException {
+    private void copyEarlier(Start now, BackupWriter draft) throws IOException {
         BackupFile.check(file, record -> {
             if (record instanceof Start then
                     && !(then.clusterId().equals(now.clusterId())
@@ -263,20 +256,12 @@ public final class BackupCommand extends ClusterCommand {
                         file
                                 + " is a backup of another cluster, or of an earlier founding of this one, and is never overwritten; name a new file");
             }
-            if (record instanceof BackupRecord.Adjusted) {
-                append(record, draft);
-            }
-            if (record instanceof Sealed sealed) {
-                Window window = sealed.header().window();
-                if (now.history().kept().has(window)) {
-                    append(sealed, draft);
-                }
-            }
+            draft.appendIfKept(record, now.history().kept());
         });
     }
 
     /** Sealing gives a window a new position, so those that the file lacks all come after its last. */
-    private void fetch(ClusterApi api, long throughPosition, OutputStream draft) throws IOException {
+    private void fetch(ClusterApi api, long throughPosition, BackupWriter draft) throws IOException {
         long copied = written.windows();
         // One window may be larger than memory, and a reply that breaks off is asked for again.
         Path page = Files.createTempFile(file.toAbsolutePath().getParent(), ".switchyard-page", "");
@@ -295,36 +280,21 @@ public final class BackupCommand extends ClusterCommand {
         fetched = written.windows() - copied;
     }
 
-    private void append(Path page, OutputStream draft) throws IOException {
+    private void append(Path page, BackupWriter draft) throws IOException {
         try (InputStream in = Files.newInputStream(page)) {
             for (byte[] slice = in.readNBytes(RestoreSlice.MAX_BYTES);
                     slice.length > 0;
                     slice = in.readNBytes(RestoreSlice.MAX_BYTES)) {
-                append(Bytes.of(slice), draft);
+                draft.append(Bytes.of(slice));
             }
         }
     }
 
-    private void fetchAdjustments(ClusterApi api, long throughPosition, OutputStream draft) {
+    private void fetchAdjustments(ClusterApi api, long throughPosition, BackupWriter draft) {
         for (long before = -1; before < written.adjustedThrough() && written.adjustedThrough() < throughPosition; ) {
             before = written.adjustedThrough();
-            append(
-                    Bytes.of(api.getBytes("/v1/backup/adjustments?after=" + before + "&through=" + throughPosition)),
-                    draft);
-        }
-    }
-
-    private void append(BackupRecord record, OutputStream draft) {
-        append(BackupFormat.frame(record), draft);
-    }
-
-    /** Everything passes the checks of a restore before it is written. */
-    private void append(Bytes bytes, OutputStream draft) {
-        written.feed(bytes, record -> {});
-        try {
-            draft.write(bytes.array(), bytes.offset(), bytes.length());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            draft.append(
+                    Bytes.of(api.getBytes("/v1/backup/adjustments?after=" + before + "&through=" + throughPosition)));
         }
     }
 }

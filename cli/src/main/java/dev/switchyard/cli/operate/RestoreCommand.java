@@ -1,5 +1,6 @@
 package dev.switchyard.cli.operate;
 
+import dev.switchyard.cli.ArchiveOption;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ApiException;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,17 +40,21 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "restore",
         description = {
-            "Load a backup into a new cluster that was founded with --await-restore.",
+            "Load a backup or an archive into a new cluster that was founded with --await-restore.",
             "Run again, it goes on where it stopped."
         })
 public final class RestoreCommand extends ClusterCommand {
     /** More than the log times of two sound clusters differ by. */
     private static final Duration JUMP = Duration.ofMinutes(1);
 
-    @Parameters(paramLabel = "FILE", description = "A file that `backup` made.")
+    @Parameters(
+            paramLabel = "FILE|URL",
+            description = "A file that `backup` made, or an archive: s3://bucket/prefix or a folder.")
+    private String source = "";
+
     private Path file = Path.of("");
 
-    @Option(names = "--check", description = "Only read the file and check it. This needs no cluster.")
+    @Option(names = "--check", description = "Only read and check it. This needs no cluster.")
     private boolean checkOnly;
 
     @Option(
@@ -62,6 +68,9 @@ public final class RestoreCommand extends ClusterCommand {
             description =
                     "With --nothing-lost: go on although the old cluster had unbilled late events, and give them up.")
     private boolean dropLate;
+
+    /** Null for a file. See {@link ArchiveRestore.Upload}. */
+    private @Nullable LongSupplier relive;
 
     private boolean leavesLate;
     private boolean clocksJumped;
@@ -78,6 +87,37 @@ public final class RestoreCommand extends ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
+        if (!source.matches("(?s)\\w+:/.*") && !Files.isDirectory(Path.of(source))) {
+            file = Path.of(source);
+            return restoreFile();
+        }
+        if (nothingLost || dropLate) {
+            throw Failure.wrongCall(
+                    "--nothing-lost and --drop-late are for a file; an archive leaves no window incomplete");
+        }
+        ArchiveRestore archive = new ArchiveRestore(ArchiveOption.url(source), out);
+        return checkOnly
+                ? archive.check()
+                : archive.restore(api(), connect(), (history, backup, relive) -> {
+                    this.relive = relive;
+                    upload(history, backup);
+                    warnOfUnfinished(backup);
+                });
+    }
+
+    private ClusterApi api() {
+        return cluster.api().withPatience(Duration.ofSeconds(30));
+    }
+
+    private void warnOfUnfinished(BackupFile backup) {
+        Unfinished left = backup.start().unfinished();
+        if (left.any()) {
+            out.note("WARNING: restating had not finished for " + left.describe()
+                    + ". Exports and some tenants' usage wait there until you accept that with `restate --abandon`.");
+        }
+    }
+
+    private int restoreFile() throws IOException {
         List<Window> windows = new ArrayList<>();
         BackupFile backup = BackupFile.check(file, record -> {
             if (record instanceof BackupRecord.Sealed sealed && sealed.last()) {
@@ -101,11 +141,7 @@ public final class RestoreCommand extends ClusterCommand {
                 && takenBy.isAfter(cluster.api().status().logTime());
         warnOfEndingLevels(backup.start().history().newest().routing());
         RestoreProgress done = uploadMended(backup, windows);
-        Unfinished unfinished = backup.start().unfinished();
-        if (unfinished.any()) {
-            out.note("WARNING: restating had not finished for " + unfinished.describe()
-                    + ". Exports and some tenants' usage wait there until you accept that with `restate --abandon`.");
-        }
+        warnOfUnfinished(backup);
         BackupCommand.silence(backup.start()).ifPresent(out::note);
         if (!nothingLost) {
             out.note(
@@ -172,7 +208,7 @@ public final class RestoreCommand extends ClusterCommand {
 
     /** The last byte ends the restore and starts the windows' retention, so that is set, and the identities are sent, before it. */
     private RestoreProgress upload(Path source, BackupFile backup) throws IOException {
-        ClusterApi api = cluster.api().withPatience(Duration.ofSeconds(30));
+        ClusterApi api = api();
         boolean begun = false;
         boolean opened = false;
         try (RandomAccessFile in = new RandomAccessFile(source.toFile(), "r")) {
@@ -185,9 +221,10 @@ public final class RestoreCommand extends ClusterCommand {
                     begun = true;
                     keepAsLongAs(backup.start());
                     carryIdentities(api, backup);
+                    forgottenThroughS = relive == null ? forgottenThroughS : relive.getAsLong();
                 }
                 // With no identities to wait for, senders need not wait for a long history either.
-                if (!opened && identities == null && progress.windows() > 0) {
+                if (!opened && relive == null && identities == null && progress.windows() > 0) {
                     opened = true;
                     open(api);
                 }

@@ -37,6 +37,11 @@ public final class BackupParser {
         return start;
     }
 
+    /** Such a backup leaves out the adjustments that the new cluster makes again. */
+    public boolean isFromArchive() {
+        return start != null && start.history().newest().relivedFromS() != null;
+    }
+
     public long windows() {
         return windows;
     }
@@ -101,7 +106,9 @@ public final class BackupParser {
         require(parts == (record instanceof Sealed next ? next.part() : 0), "it lacks a part of a window");
         if (record instanceof End end) {
             require(end.windows() == windows, "it should hold " + end.windows() + " windows, and holds " + windows);
-            require(start != null && start.adjustedThrough() == adjustedThrough, "it lacks its last adjustments");
+            require(
+                    start != null && (start.adjustedThrough() == adjustedThrough || isFromArchive()),
+                    "it lacks its last adjustments");
         } else if (record instanceof Adjusted adjusted && start != null) {
             AdjustmentBlock block = adjusted.block();
             require(

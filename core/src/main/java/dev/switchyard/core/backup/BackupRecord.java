@@ -10,6 +10,7 @@ import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Settings;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +70,23 @@ public sealed interface BackupRecord {
         /** Of a history without adjustments, which no log is ahead of. */
         public Start(String clusterId, Settings settings, Retention retention, History history) {
             this(clusterId, settings, retention, history, 0, 0, Unfinished.NONE);
+        }
+
+        /** Why a cluster with those settings cannot take it; null if it can. */
+        public @Nullable String objectionTo(Settings own) {
+            return windowOptions(settings).equals(windowOptions(own))
+                    ? null
+                    : "the backup needs a cluster founded with " + windowOptions(settings) + ", and this one has "
+                            + windowOptions(own);
+        }
+
+        private static String windowOptions(Settings of) {
+            return "--windows %s --lateness %s --max-future %s --grace %s"
+                    .formatted(
+                            of.windowsS().stream().map(Durations::format).collect(Collectors.joining(",")),
+                            Durations.format(of.latenessS()),
+                            Durations.format(of.maxFutureS()),
+                            Durations.format(of.graceS()));
         }
 
         /** What a cluster that is restored from it starts with. */

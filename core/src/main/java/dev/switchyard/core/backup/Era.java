@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param completeFromS windows that start earlier may lack events that were lost with the cluster before this one
  * @param clusterId of an earlier cluster, unless an old release restored it; null for a backup's own
  * @param foundedS of an earlier cluster, as in {@link History}; otherwise 0
+ * @param relivedFromS the next cluster was restored from this one's archive, and its logs have the events of the windows that
+ *     start then or later; otherwise null
  * @param corrections null if the backup does not say, as in releases up to 0.3
  */
 public record Era(
@@ -36,7 +38,8 @@ public record Era(
         long completeFromS,
         @Nullable String clusterId,
         long foundedS,
-        @Nullable Corrections corrections) {
+        @Nullable Corrections corrections,
+        @Nullable Long relivedFromS) {
     /**
      * With the routing, this decides how an invoice reads the incomplete windows that the cluster sealed.
      *
@@ -68,22 +71,52 @@ public record Era(
         this(timeS, routing, committedS, Map.of(), completeFromS, null, 0, null);
     }
 
+    /** Of a cluster whose events no later one has. */
+    public Era(
+            long timeS,
+            Routing routing,
+            Map<String, Long> committedS,
+            Map<String, Map<String, Long>> holds,
+            long completeFromS,
+            @Nullable String clusterId,
+            long foundedS,
+            @Nullable Corrections corrections) {
+        this(timeS, routing, committedS, holds, completeFromS, clusterId, foundedS, corrections, null);
+    }
+
+    Era relivedFrom(long startS) {
+        return new Era(timeS, routing, committedS, holds, completeFromS, clusterId, foundedS, corrections, startS);
+    }
+
+    public boolean handsOnEventsOf(Window window) {
+        return relivedFromS != null && window.startS() >= relivedFromS;
+    }
+
     public Era of(String cluster, long clusterFoundedS) {
-        return new Era(timeS, routing, committedS, holds, completeFromS, cluster, clusterFoundedS, corrections);
+        return new Era(
+                timeS, routing, committedS, holds, completeFromS, cluster, clusterFoundedS, corrections, relivedFromS);
     }
 
     Era with(Corrections made) {
-        return new Era(timeS, routing, committedS, holds, completeFromS, clusterId, foundedS, made);
+        return new Era(timeS, routing, committedS, holds, completeFromS, clusterId, foundedS, made, relivedFromS);
     }
 
     Era holding(Map<String, Map<String, Long>> held) {
-        return new Era(timeS, routing, committedS, held, completeFromS, clusterId, foundedS, corrections);
+        return new Era(timeS, routing, committedS, held, completeFromS, clusterId, foundedS, corrections, relivedFromS);
     }
 
     /** Without whatever it had sealed after that time. */
     public Era until(long latestS) {
         return new Era(
-                Math.min(timeS, latestS), routing, committedS, holds, completeFromS, clusterId, foundedS, corrections);
+                Math.min(timeS, latestS),
+                routing,
+                committedS,
+                holds,
+                completeFromS,
+                clusterId,
+                foundedS,
+                corrections,
+                relivedFromS);
     }
 
     public Stream<Head> heads() {

@@ -52,6 +52,11 @@ public record History(
         return withNewest(newest().with(corrections));
     }
 
+    /** See {@link Era#relivedFromS}. */
+    public History relivedFrom(long startS) {
+        return withNewest(newest().relivedFrom(startS));
+    }
+
     History withNewest(Era era) {
         List<Era> all = new ArrayList<>(eras);
         all.set(all.size() - 1, era);

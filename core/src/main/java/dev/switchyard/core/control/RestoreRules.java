@@ -2,12 +2,14 @@ package dev.switchyard.core.control;
 
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Gives a cluster that awaits a restore its {@link Past}. */
 final class RestoreRules {
@@ -45,6 +47,10 @@ final class RestoreRules {
             Refusal.unless(
                     command.epochs().get(0).number() == own.newestNumber() + 1,
                     "the cluster has just changed; run this again");
+            Refusal.unless(
+                    versionsWithLevelsFromTheStart(command.epochs())
+                            .containsAll(versionsWithLevelsFromTheStart(own.epochs())),
+                    "this cluster's job defines levels that the archive's first did not; found it with --stock-job");
             long lastS = past.ticks().get(past.ticks().size() - 1).lastS();
             Refusal.unless(
                     lastS < state.timeS(), "the archive reaches to " + Words.time(lastS) + ", which is not past yet");
@@ -61,6 +67,14 @@ final class RestoreRules {
                     state.timeline.routing().newestNumber());
         }
         return Outcome.done("the restore has begun", Map.of());
+    }
+
+    private static List<String> versionsWithLevelsFromTheStart(List<Epoch> epochs) {
+        return epochs.stream()
+                .flatMap(epoch -> Stream.ofNullable(epoch.levels()))
+                .filter(levels -> levels.fromS() == 0)
+                .map(LevelMeters::version)
+                .toList();
     }
 
     /** Where a name is taken, workers may still run its other build, whose commits must not count. */

@@ -77,7 +77,9 @@ final class Progress {
     void tick(long tickS, Shadows shadows) {
         shadows.tick(timeS, tickS, routing);
         lanes.forEach((lane, cursors) -> {
-            cursors.tick(tickS, recent.busyUntilS(lane, tickS, settings));
+            long busyUntilS = recent.busyUntilS(lane, tickS, settings);
+            // An archive brings epochs from before the first tick, whose versions may be long retired.
+            cursors.tick(tickS, timeS == 0 && busyUntilS < tickS ? 0 : busyUntilS);
             if (lane.role() == Lane.Role.SHADOW) {
                 cursors.skipTo(shadows.neededAfterS(lane, tickS));
             }

@@ -17,7 +17,6 @@ import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
-import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Settings;
@@ -28,7 +27,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +42,9 @@ final class Restoration {
     private static final int RANGES = 1 << 17;
 
     private static final int RANGE_SHIFT = 32;
+
+    /** More versions than a window can get in one cluster. */
+    private static final long VERSIONS_AN_ERA = 1_000_000;
 
     private static final int NOTHING_LOST = 1;
     private static final int DATED = 2;
@@ -84,8 +85,32 @@ final class Restoration {
         eras.set(
                 eras.size() - 1,
                 start.history().newest().of(start.clusterId(), start.history().foundedS()));
-        eras.replaceAll(era -> era.until(progress.firstTickS()));
+        eras.replaceAll(era -> era.until(takenThroughS()));
         return eras;
+    }
+
+    /** Only windows that were due to seal by then come from the backup. After an archive's, this cluster's first tick is in the past. */
+    private long takenThroughS() {
+        return parser.isFromArchive() ? begunS : progress.firstTickS();
+    }
+
+    /** Whether the window keeps the rows that a backup has, although its events are lived through again. */
+    boolean keepsRowsOf(Window window) {
+        Start start = parser.start();
+        return start != null
+                && parser.isFromArchive()
+                && Era.thatSealed(window, start.history().eras(), settings) != null;
+    }
+
+    /** What to add to the versions of a window that the lost cluster may have shown, so that none goes back. */
+    long earlierVersionsOf(Window window) {
+        Start start = parser.start();
+        boolean shown = start != null
+                && start.history().newest().handsOnEventsOf(window)
+                && settings.closesAtS(window) <= begunS;
+        return start != null && shown && !keepsRowsOf(window)
+                ? VERSIONS_AN_ERA * start.history().eras().size()
+                : 0;
     }
 
     /** Null unless the window was restored. */
@@ -98,7 +123,9 @@ final class Restoration {
         if (!wanted) {
             return Long.MIN_VALUE;
         }
-        return nothingLost && !isAwaited() ? eras().get(eras().size() - 1).completeFromS() : acceptableThroughS() + 1;
+        return (nothingLost || parser.isFromArchive()) && !isAwaited()
+                ? eras().get(eras().size() - 1).completeFromS()
+                : acceptableThroughS() + 1;
     }
 
     /** An earlier cluster that ran until the restore began can have accepted events up to max-future later. */
@@ -111,7 +138,11 @@ final class Restoration {
         if (!isAwaited() && window.startS() < (era == null ? completeFromS() : era.completeFromS())) {
             return Origin.INCOMPLETE;
         }
-        return era == null ? Origin.OWN : Origin.RESTORED;
+        boolean eventsAreHere = era == null
+                || eras().stream()
+                        .dropWhile(older -> !older.equals(era))
+                        .allMatch(each -> each.handsOnEventsOf(window));
+        return eventsAreHere ? Origin.OWN : Origin.RESTORED;
     }
 
     /** The windows of one size that lie in an incomplete one of the largest, from that time on. */
@@ -138,7 +169,7 @@ final class Restoration {
     /** The old cluster's feed went on after the backup, and a reader that followed it must miss nothing of this one. */
     long leastPosition() {
         if (wanted) {
-            return progress.firstTickS() << POSITION_SHIFT;
+            return takenThroughS() << POSITION_SHIFT;
         }
         return ownPositions && progress.firstTickS() > 0 ? (1 + progress.firstTickS() % RANGES) << RANGE_SHIFT : 0;
     }
@@ -155,7 +186,7 @@ final class Restoration {
 
     void take(RestoreSlice slice, SealedHistory archive, RevisionBook revisions) {
         refusal = objection(slice);
-        if (refusal != null) {
+        if (refusal != null || progress.timeS() == 0) { // The first tick is on its way, and the slice is offered again.
             return;
         }
         if (parser.start() == null && slice.offset() == 0) {
@@ -202,7 +233,7 @@ final class Restoration {
                 newestEventS = start.history().newest().completeFromS();
             }
         } else if (record instanceof Sealed sealed
-                && settings.sealsAtS(sealed.header().window()) <= progress.firstTickS()) {
+                && settings.sealsAtS(sealed.header().window()) <= takenThroughS()) {
             SortedMap<Integer, Bytes> own = sealed.byBucket();
             own.keySet().removeIf(bucket -> !progress.holds(bucket));
             archive.put(sealed, own);
@@ -216,8 +247,7 @@ final class Restoration {
             }
             end.keptFromS()
                     .forEach((sizeS, startS) -> archive.dropBefore(
-                            new Window(sizeS, Math.min(startS, firstUnsealedS(sizeS, progress.firstTickS()))),
-                            end.spared()));
+                            new Window(sizeS, Math.min(startS, firstUnsealedS(sizeS, takenThroughS()))), end.spared()));
             Start start = parser.start();
             if (start != null && !progress.group().isLedgerShard()) {
                 revisions.restore(start.inherited());
@@ -226,6 +256,9 @@ final class Restoration {
                 // Closing falls inside a window with rows, and only identities tell its held events from its counted
                 // ones.
                 newestEventS = Math.min(newestEventS, slice.forgottenThroughS());
+            }
+            if (parser.isFromArchive()) {
+                newestEventS = slice.forgottenThroughS();
             }
             // However old the file is, its windows get a whole retention here.
             archive.sealingTimes.restart(progress.timeS());
@@ -279,12 +312,14 @@ final class Restoration {
     }
 
     private void check(Start start, boolean clocksJumped) {
-        String needed = windowOptions(start.settings());
-        if (!needed.equals(windowOptions(settings))) {
-            throw new MalformedException("the backup needs a cluster founded with " + needed + ", and this one has "
-                    + windowOptions(settings));
+        String objection = start.objectionTo(settings);
+        if (objection != null) {
+            throw new MalformedException(objection);
         }
         History history = start.history();
+        if (history.newest().relivedFromS() != null) {
+            return;
+        }
         // Else this cluster could have accepted an event for a window that the backup holds as sealed.
         if ((!clocksJumped && history.eras().stream().anyMatch(era -> era.timeS() > progress.firstTickS()))
                 || Math.max(history.position(), start.adjustedThrough()) >= leastPosition()) {
@@ -323,15 +358,6 @@ final class Restoration {
                     "--nothing-lost cannot be true: when the backup was taken, restating had not finished for "
                             + start.unfinished().describe());
         }
-    }
-
-    private static String windowOptions(Settings of) {
-        return "--windows %s --lateness %s --max-future %s --grace %s"
-                .formatted(
-                        of.windowsS().stream().map(Durations::format).collect(Collectors.joining(",")),
-                        Durations.format(of.latenessS()),
-                        Durations.format(of.maxFutureS()),
-                        Durations.format(of.graceS()));
     }
 
     RestoreProgress report() {

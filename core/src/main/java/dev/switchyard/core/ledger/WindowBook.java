@@ -64,6 +64,9 @@ final class WindowBook {
     }
 
     void add(Window window, Commit commit, Share rows) {
+        if (restoration.keepsRowsOf(window)) {
+            return;
+        }
         LiveWindow target = open(window);
         if (commit.fromS() < settings.closesAtS(window)) {
             target.add(commit.lane().version(), commit.build(), rows);
@@ -99,15 +102,16 @@ final class WindowBook {
         boolean closed = settings.closesAtS(window) <= order.atS();
         RunSet old = held == null ? RunSet.NONE : held.rowsThrough(order.atS()).only(buckets);
         if (Differences.between(
-                                window,
-                                progress.routing().at(window.startS()),
-                                order.version(),
-                                order.atS(),
-                                old,
-                                rows.rows(),
-                                1)
-                        .differing()
-                == 0) {
+                                        window,
+                                        progress.routing().at(window.startS()),
+                                        order.version(),
+                                        order.atS(),
+                                        old,
+                                        rows.rows(),
+                                        1)
+                                .differing()
+                        == 0
+                || restoration.keepsRowsOf(window)) {
             rows.discard();
         } else if (closed) {
             open(window).replaceAt(shownAtS, order.version(), order.build(), buckets, rows);
@@ -122,6 +126,9 @@ final class WindowBook {
 
     /** On the root: notes rows that a shard holds. */
     void mark(String version, Mark mark) {
+        if (restoration.keepsRowsOf(mark.window())) {
+            return;
+        }
         LiveWindow target = open(mark.window());
         if (isAmendment(mark)) {
             target.amend(mark.tickS(), version, mark.build(), Share.all(Bytes.EMPTY));
@@ -170,7 +177,8 @@ final class WindowBook {
     /** What is stored must not depend on what readers may see: an awaited restore hides windows that seal all the same. */
     private WindowHeader sealedHeader(LiveWindow held) {
         long epoch = progress.routing().at(held.window.startS()).number();
-        return held.header(true, settings.sealsAtS(held.window), epoch);
+        return held.header(true, settings.sealsAtS(held.window), epoch)
+                .after(restoration.earlierVersionsOf(held.window));
     }
 
     void count(Commit chunk) {
@@ -229,9 +237,10 @@ final class WindowBook {
         boolean sealed = isSealed(window);
         long asOfS = Math.min(settings.sealsAtS(window), sealed ? Long.MAX_VALUE : progress.committedS(window));
         long epoch = Objects.requireNonNull(epoch(window)).number();
-        return held == null
+        WindowHeader own = held == null
                 ? new WindowHeader(window, 1, sealed, asOfS, epoch, 0, List.of(), Map.of())
                 : held.header(sealed, asOfS, epoch);
+        return own.after(restoration.earlierVersionsOf(window));
     }
 
     /** Takes what can still change now. The result reads the disk or encodes the rows, on any thread. */

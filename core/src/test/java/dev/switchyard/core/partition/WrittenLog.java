@@ -115,6 +115,10 @@ public final class WrittenLog {
         settle();
     }
 
+    public Timeline timeline() {
+        return timeline;
+    }
+
     public long timeS() {
         return timeline.timeS();
     }

@@ -2,6 +2,7 @@ package dev.switchyard.server.archive;
 
 import dev.switchyard.core.archive.ArchiveException;
 import dev.switchyard.core.archive.ArchiveOwner;
+import dev.switchyard.core.archive.HistoryArchiver;
 import dev.switchyard.core.archive.ObjectStore;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.protocol.GroupId;
@@ -21,7 +22,7 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a thread copying each log that this node leads, while there is an archive. */
+/** Keeps a thread copying each log that this node leads, while there is an archive. The first log's leader also copies the history. */
 public final class Archivers implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Archivers.class);
     private static final long REST_MS = 250;
@@ -31,6 +32,7 @@ public final class Archivers implements AutoCloseable {
 
     private final Charter charter;
     private final ClusterLink link;
+    private final HistoryArchiver.Source history;
     private final NodeArchive archive;
     private final StoredLogs logs;
     private final ArchiveProgress progress;
@@ -39,7 +41,13 @@ public final class Archivers implements AutoCloseable {
     private volatile boolean closed;
 
     public Archivers(
-            Charter charter, ClusterLink link, NodeArchive archive, StoredLogs logs, ArchiveProgress progress) {
+            Charter charter,
+            ClusterLink link,
+            NodeArchive archive,
+            StoredLogs logs,
+            HistoryArchiver.Source history,
+            ArchiveProgress progress) {
+        this.history = history;
         this.charter = charter;
         this.link = link;
         this.archive = archive;
@@ -53,6 +61,9 @@ public final class Archivers implements AutoCloseable {
         ArchiveOwner owner = url == null ? null : archive.owner();
         if (url == null || owner == null) {
             return;
+        }
+        if (logs.leads(0)) {
+            new Duty(GroupId.LEDGER, 0, url, owner, store -> new HistoryCopy(link, history, store, owner)).begin();
         }
         IntStream.range(0, link.timeline().routing().logs(charter.settings()))
                 .filter(logs::leads)

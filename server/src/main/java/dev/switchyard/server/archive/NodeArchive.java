@@ -55,7 +55,7 @@ public final class NodeArchive implements AutoCloseable {
     /** Null until the first tick. */
     @Nullable
     ArchiveOwner owner() {
-        return ArchiveOwner.of(charter, link.timeline());
+        return ArchiveOwner.of(charter, link.fedTimeline());
     }
 
     ObjectStore store(String url) {

@@ -57,7 +57,7 @@ public final class Audits {
 
     /** Lets other nodes' audits use the partitions that this node leads. */
     public void serve(RpcRegistry peerPort, Partitions partitions, ArchiveReplays archive) {
-        LogQuestions.serve(peerPort, new NodeLogs(partitions, archive));
+        LogQuestions.serve(peerPort, new NodeLogs(partitions, link, archive));
     }
 
     public Route route() {

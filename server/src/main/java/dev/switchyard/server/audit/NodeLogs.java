@@ -2,9 +2,11 @@ package dev.switchyard.server.audit;
 
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.LogDue;
+import dev.switchyard.core.control.Past;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Widths;
 import dev.switchyard.server.archive.ArchiveReplays;
+import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.partition.LeaderCheck;
 import dev.switchyard.server.partition.Partitions;
 import dev.switchyard.server.partition.Replay;
@@ -15,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** The logs that this node leads, and the archive for what they no longer have. */
-record NodeLogs(Partitions partitions, ArchiveReplays archive) implements LedLogs {
+record NodeLogs(Partitions partitions, ClusterLink link, ArchiveReplays archive) implements LedLogs {
     @Override
     public boolean leads(int log) {
         return partitions.leads(log);
@@ -31,7 +33,11 @@ record NodeLogs(Partitions partitions, ArchiveReplays archive) implements LedLog
 
     @Override
     public CompletableFuture<Boolean> hasRecorded(int log, OptionalInt bucket, Duration patience) {
-        return within(patience, partitions.whenRecorded(log, bucket));
+        // A restore from an archive sends its backfills last.
+        boolean restoring = link.past() != null && Past.holds(link.timeline(), link.past());
+        return restoring
+                ? CompletableFuture.completedFuture(false)
+                : within(patience, partitions.whenRecorded(log, bucket));
     }
 
     private static CompletableFuture<Boolean> within(Duration patience, CompletableFuture<Void> awaited) {

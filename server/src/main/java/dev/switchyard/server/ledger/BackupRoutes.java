@@ -1,13 +1,17 @@
 package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.adjustment.BackfillCursor;
+import dev.switchyard.core.archive.ClusterCut;
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.LogDue;
+import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
+import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.revision.Cut;
@@ -31,11 +35,17 @@ import java.util.stream.Stream;
 
 /** The calls behind {@code switchyard backup} and {@code switchyard restore}. */
 public final class BackupRoutes {
+    private static final int FIRST_TICK_TRIES = 50;
+    private static final long FIRST_TICK_PAUSE_MS = 100;
+
     private final Charter charter;
     private final ClusterLink link;
     private final RemoteBackups ledger;
     private final RemoteAdjustments adjustments;
     private final LogDues logs;
+
+    /** See {@link ClusterCut}. */
+    public record Standing(BackupRecord.Start start, List<BackfillCursor> recorded, long inheritedThroughS) {}
 
     public BackupRoutes(Charter charter, ClusterLink link, RemoteLedger ledger) {
         this.charter = charter;
@@ -45,12 +55,50 @@ public final class BackupRoutes {
         logs = new LogDues(this.ledger.calls().caller(), adjustments);
     }
 
+    /** The start of a backup that asks no log, since an archive has their events. */
+    public CompletableFuture<Standing> standing() {
+        return ledger.history()
+                .thenCompose(history -> adjustments
+                        .cut()
+                        .thenCombine(
+                                ledger.inheritedThroughS(),
+                                (cut, inheritedS) -> new Standing(
+                                        new BackupRecord.Start(
+                                                charter.clusterId(),
+                                                charter.settings(),
+                                                link.retention(),
+                                                required(history).with(Era.Corrections.of(cut)),
+                                                cut.newest(),
+                                                0,
+                                                cut.unfinished()),
+                                        cut.cursors(),
+                                        charter.awaitsRestore() ? Math.max(0, inheritedS.orElseThrow()) : 0)));
+    }
+
+    private static History required(Optional<History> found) {
+        return found.orElseThrow(
+                () -> new Problem(409, "this cluster has no history yet: it awaits a restore, or is still starting"));
+    }
+
+    /** The frames of the next windows. */
+    public CompletableFuture<Response> windows(RowReads reads, Grant reader, long afterPosition, long throughPosition) {
+        return ledger.frames(afterPosition, throughPosition)
+                .thenCompose(frames -> inPartsIfLarge(frames, reads, reader));
+    }
+
+    public CompletableFuture<Bytes> adjustments(long afterPosition, long throughPosition) {
+        return adjustments.frames(afterPosition, throughPosition);
+    }
+
     public List<Route> routes(RowReads reads) {
         return List.of(
                 Route.get("/v1/backup", Access.READ_ALL, request -> start()),
                 Route.get("/v1/backup/windows", Access.READ_ALL, request -> windows(request, reads))
                         .withQuery("after", "through", "format"),
-                Route.get("/v1/backup/adjustments", Access.READ_ALL, request -> page(request, adjustments::frames))
+                Route.get(
+                                "/v1/backup/adjustments",
+                                Access.READ_ALL,
+                                request -> page(request, this::adjustments).thenApply(BackupRoutes::response))
                         .withQuery("after", "through"),
                 Route.get("/v1/closed-logs", Access.READ_ALL, request -> closedLogs()),
                 Route.post("/v1/restore", Access.OPERATE, this::restore)
@@ -77,8 +125,7 @@ public final class BackupRoutes {
     }
 
     private Response start(Optional<History> found, Cut cut, List<Optional<LogDue>> dues) {
-        History history = found.orElseThrow(
-                () -> new Problem(409, "this cluster has no history yet: it awaits a restore, or is still starting"));
+        History history = required(found);
         long sealedS = history.newest().sealedThroughS();
         int logsAhead = (int) dues.stream()
                 .filter(due -> due.map(LogDue::dueS).orElse(LogDue.UNKNOWN) > sealedS)
@@ -122,22 +169,35 @@ public final class BackupRoutes {
                     409,
                     "this backup command is older than the cluster, and could leave part of its history out; upgrade it");
         }
-        return page(request, ledger::frames).thenCompose(page -> inPartsIfLarge(page, request, reads));
+        return page(request, (after, through) -> windows(reads, request.grant(), after, through));
     }
 
-    private static CompletableFuture<Response> page(
-            Request request, BiFunction<Long, Long, CompletableFuture<Bytes>> frames) {
+    private static <T> T page(Request request, BiFunction<Long, Long, T> frames) {
         return frames.apply(
-                        request.number("after", 0, Long.MAX_VALUE, 0),
-                        request.number("through", 0, Long.MAX_VALUE, Long.MAX_VALUE))
-                .thenApply(page -> Response.of(200, "application/octet-stream", page));
+                request.number("after", 0, Long.MAX_VALUE, 0),
+                request.number("through", 0, Long.MAX_VALUE, Long.MAX_VALUE));
     }
 
-    private static CompletableFuture<Response> inPartsIfLarge(Response page, Request request, RowReads reads) {
-        List<BackupRecord> records = BackupFormat.readFrames(page.body());
+    private static Response response(Bytes frames) {
+        return Response.of(200, "application/octet-stream", frames);
+    }
+
+    private static CompletableFuture<Response> inPartsIfLarge(Bytes frames, RowReads reads, Grant reader) {
+        List<BackupRecord> records = BackupFormat.readFrames(frames);
         return records.size() == 1 && records.get(0) instanceof BackupRecord.Sealed sealed && !sealed.isWhole()
-                ? reads.answer(request, new BackupPartsQuery(sealed.header()))
-                : CompletableFuture.completedFuture(page);
+                ? reads.inLargeTurn(reader.name(), new BackupPartsQuery(sealed.header()))
+                : CompletableFuture.completedFuture(response(frames));
+    }
+
+    /** The ledger takes nothing before its first tick, which the first slice has only just let through. */
+    private CompletableFuture<RestoreProgress> offer(RestoreSlice slice, int tries) {
+        return ledger.restore(slice)
+                .thenCompose(progress -> progress.foundedS() > 0 || tries == 1
+                        ? CompletableFuture.completedFuture(progress)
+                        : ledger.calls()
+                                .caller()
+                                .pause(FIRST_TICK_PAUSE_MS)
+                                .thenCompose(paused -> offer(slice, tries - 1)));
     }
 
     private CompletableFuture<Response> restore(Request request) {
@@ -150,6 +210,10 @@ public final class BackupRoutes {
         if (!link.isInTouch() || (trouble != null && trouble.stopped())) {
             throw new Problem(503, trouble == null ? "this node has not heard the log time lately" : trouble.message());
         }
+        Past past = link.past();
+        if (past != null && !past.ticks().isEmpty() && !past.backup().equals(backup)) {
+            throw new Problem(409, "this cluster has begun to restore an archive");
+        }
         RestoreSlice slice = new RestoreSlice(
                         backup,
                         request.number("offset", 0, Long.MAX_VALUE, 0),
@@ -159,11 +223,13 @@ public final class BackupRoutes {
                         link.timeline().timeS(),
                         request.body())
                 .withIdentitiesAfter(request.number("forgotten_through", 0, Long.MAX_VALUE, Long.MAX_VALUE));
-        return ledger.restore(slice).thenApply(progress -> {
-            if (progress.refusal() != null) {
-                throw new Problem(409, progress.refusal());
-            }
-            return Response.json(progress);
-        });
+        return link.beginRestoreOfFile()
+                .thenCompose(begun -> offer(slice, FIRST_TICK_TRIES))
+                .thenApply(progress -> {
+                    if (progress.refusal() != null) {
+                        throw new Problem(409, progress.refusal());
+                    }
+                    return Response.json(progress);
+                });
     }
 }

@@ -321,7 +321,7 @@ final class LedgerMachine implements Salvageable {
             barrier.read(outcome);
         } else {
             current.offer(question.offer(), nowMs, outcome);
-            current.poll(node.link.timeline(), nowMs);
+            current.poll(node.link.fedTimeline(), nowMs);
             lookSoonIfBusy();
         }
     }
@@ -394,7 +394,7 @@ final class LedgerMachine implements Salvageable {
     private void poll() {
         LedgerLeader current = leader;
         if (current != null) {
-            current.poll(node.link.timeline(), Loop.nowMs());
+            current.poll(node.link.fedTimeline(), Loop.nowMs());
             LedgerReads reads = state().reads();
             parked.removeIf(waiting -> answer(waiting, reads));
         }

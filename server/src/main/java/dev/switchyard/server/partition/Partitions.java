@@ -214,7 +214,8 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
         shared.workerWarmUp.look();
         // Live events do not wait for it, and are flagged as if they may have counted until it is known.
         var unused = inheritance.learn();
-        shared.timeline.update(shared.link.timeline(), () -> machines.values().forEach(PartitionMachine::wake));
+        shared.timeline.update(
+                shared.link.fedTimeline(), () -> machines.values().forEach(PartitionMachine::wake));
     }
 
     @Override

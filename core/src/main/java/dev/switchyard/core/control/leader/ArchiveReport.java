@@ -35,8 +35,8 @@ final class ArchiveReport {
                         Archived::group,
                         each -> each,
                         BinaryOperator.maxBy(Comparator.comparingLong(Archived::throughS))));
-        byGroup = IntStream.range(0, logs)
-                .mapToObj(GroupId::partition)
+        byGroup = Stream.concat(
+                        Stream.of(GroupId.LEDGER), IntStream.range(0, logs).mapToObj(GroupId::partition))
                 .map(group -> Optional.ofNullable(furthest.get(group)))
                 .toList();
     }

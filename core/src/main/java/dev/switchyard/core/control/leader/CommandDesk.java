@@ -61,7 +61,10 @@ final class CommandDesk {
     }
 
     void take(Request request, Consumer<Outcome> reply) {
-        Outcome invalid = CommandCheck.invalid(request.command(), state.settings);
+        // A restore's steps come by a route of their own. The check keeps them from the operators' one.
+        Outcome invalid = request.command() instanceof Command.OfRestore
+                ? null
+                : CommandCheck.invalid(request.command(), state.settings);
         Open again = open.get(request.id());
         if (invalid != null) {
             reply.accept(invalid);

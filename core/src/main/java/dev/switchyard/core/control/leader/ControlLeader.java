@@ -252,6 +252,7 @@ public final class ControlLeader {
         Routing routing = state.timeline.routing();
         return routing.logs(state.settings) >= Widener.LEAST_LOGS
                 && !routing.closed()
+                && !isReliving()
                 && state.timeS() > routing.widths().sinceS() + BETWEEN_WIDENINGS_S;
     }
 

@@ -25,6 +25,13 @@ public record WindowHeader(
         List<Long> amendedAtS,
         Map<String, List<String>> builds) {
 
+    /** As if so many versions had come before its first. */
+    public WindowHeader after(long versions) {
+        return versions == 0
+                ? this
+                : new WindowHeader(window, versions + version, sealed, asOfS, epoch, position, amendedAtS, builds);
+    }
+
     /** Amendments are stored as gaps: a busy hour has 900, and a month of hours is one read. */
     public Encoder write(Encoder out) {
         out.putVarint(window.sizeS())

@@ -163,6 +163,11 @@ public final class RowReads implements AutoCloseable {
                         : CompletableFuture.failedFuture(failure));
     }
 
+    /** For a reader inside the node. */
+    public CompletableFuture<Response> inLargeTurn(String reader, Query query) {
+        return inLargeTurn(reader, query, null);
+    }
+
     private CompletableFuture<Response> inLargeTurn(String reader, Query query, @Nullable WantedLevels wanted) {
         return large.run(reader, () -> read(reader, query, wanted, Long.MAX_VALUE, renderers.bulk()));
     }

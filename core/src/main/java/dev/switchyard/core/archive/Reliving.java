@@ -1,0 +1,314 @@
+package dev.switchyard.core.archive;
+
+import dev.switchyard.core.backup.IdentityTransfer;
+import dev.switchyard.core.block.BlockReader;
+import dev.switchyard.core.block.Fingerprints;
+import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.block.ScannedRun;
+import dev.switchyard.core.partition.Arrival;
+import dev.switchyard.core.partition.Backfill;
+import dev.switchyard.core.partition.CarriedIdentities;
+import dev.switchyard.core.partition.KeySeeds;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Settings;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
+import java.util.function.LongConsumer;
+import java.util.function.ObjIntConsumer;
+
+/**
+ * Takes a new cluster's logs through the end of an archive: ticks, the events of unsealed windows, and the identities of all others.
+ * It is safe to repeat from the last tick that the logs were given.
+ */
+public final class Reliving {
+    /** Each step waits for every node, so over a long stretch one takes several seconds, and their events are logged at its first. */
+    private static final int MOST_STEPS = 300;
+
+    private static final int RUN_BYTES = EventFormat.MAX_RUN_BYTES / 2;
+    private static final int ARRIVALS_A_STEP_BITS = 30;
+
+    /** The new cluster. A call may return before it has had its effect. */
+    public interface Logs {
+        void feedTicksThrough(long timeS);
+
+        /** The log takes them once it has that tick. */
+        void send(int log, long atS, boolean backfill, Bytes run);
+
+        /** In the order of the calls. */
+        void remember(int log, long position, CarriedIdentities identities);
+
+        /** Returns once every earlier call has had its effect. */
+        void await();
+    }
+
+    private record Block(long loggedS, boolean backfilled, long serial, BlockReader events) {}
+
+    private final RestorePoint point;
+    private final Settings settings;
+    private final Partitioner partitioner;
+    private final KeySeeds key;
+    private final Logs logs;
+    private final long relivedFromS;
+    private final Runs inTime;
+    private final Runs counted;
+    private final Runs backfills;
+    /** Events of a step that are too far ahead of its first tick. */
+    private final Encoder tooEarly = new Encoder();
+
+    private final Encoder single = new Encoder();
+    private long atS;
+    private long arrivals;
+    /** No event whose identity is on its way has a later time. */
+    private long latestS;
+
+    /** @param key for the fingerprints of identities */
+    public Reliving(RestorePoint point, Partitioner partitioner, KeySeeds key, Logs logs) {
+        this.point = point;
+        this.partitioner = partitioner;
+        this.key = key;
+        this.logs = logs;
+        settings = point.settings();
+        relivedFromS = point.relivedFromS();
+        ScannedRun scanner = new ScannedRun(new IdentityKey(key.high(), key.low()));
+        inTime = new Runs((run, log) -> logs.send(log, atS, false, run));
+        counted = new Runs((run, log) -> remember(log, identitiesOf(run, scanner)));
+        backfills = new Runs((run, log) -> logs.send(log, point.throughS(), true, run));
+    }
+
+    /** Everything but the backfills. It ends with the logs at the archive's last time. */
+    public void run(long fedThroughS, LongConsumer progress) {
+        long firstS = point.firstTickS();
+        if (fedThroughS <= firstS) {
+            long identitiesFromS = point.identitiesFromS();
+            atS = firstS;
+            point.scans(identitiesFromS, firstS - 1)
+                    .forEach((log, scan) -> new OldLog(log, scan, identitiesFromS).takeBefore(firstS, this::take));
+            finishStep();
+        }
+        long fromS = Math.max(firstS, stepStartS(fedThroughS));
+        List<OldLog> old = new ArrayList<>();
+        point.scans(fromS, point.throughS() - 1).forEach((log, scan) -> old.add(new OldLog(log, scan, fromS)));
+        for (long nextS = nextS(old); nextS < point.throughS(); nextS = nextS(old)) {
+            step(old, nextS);
+            progress.accept(nextS);
+        }
+        logs.feedTicksThrough(point.throughS());
+    }
+
+    private static long nextS(List<OldLog> old) {
+        return old.stream().mapToLong(OldLog::nextS).min().orElse(Long.MAX_VALUE);
+    }
+
+    /** A step stays within one smallest window, so that it parks no event that the lost cluster did not. */
+    private long stepStartS(long timeS) {
+        return timeS - Math.floorMod(timeS, settings.smallestS()) % stepS();
+    }
+
+    private long stepS() {
+        return Math.min(settings.latenessS(), 1 + (point.throughS() - point.firstTickS()) / MOST_STEPS);
+    }
+
+    private void step(List<OldLog> old, long firstS) {
+        long endS = Math.min(Math.min(stepStartS(firstS) + stepS(), settings.nextBoundaryS(firstS)), point.throughS());
+        arrivals = firstS << ARRIVALS_A_STEP_BITS;
+        atS = firstS;
+        logs.feedTicksThrough(atS);
+        old.forEach(log -> log.takeBefore(endS, this::take));
+        finishStep();
+        if (tooEarly.size() > 0) {
+            atS = point.timeline().tickBeforeS(endS);
+            logs.feedTicksThrough(atS);
+            for (EventReader event = new EventReader(tooEarly.bytes()); event.next(); ) {
+                inTime.add(event);
+            }
+            tooEarly.truncate(0);
+            finishStep();
+        }
+    }
+
+    private void finishStep() {
+        inTime.flush();
+        logs.await(); // Identities come in a barrier, which would void the batches that are under way.
+        counted.flush();
+        logs.await();
+    }
+
+    private void take(int oldLog, Block block) {
+        IntPredicate recorded = recorded(oldLog, block);
+        for (BlockReader event = block.events; event.next(); ) {
+            if (isBilledLater(block, recorded)) {
+                continue;
+            }
+            if (timeS(event) < relivedFromS) {
+                latestS = Math.max(latestS, timeS(event) + 1);
+                counted.add(written(event));
+            } else if (block.loggedS > atS && timeS(event) >= atS + settings.maxFutureS()) {
+                write(event, tooEarly);
+            } else {
+                inTime.add(written(event));
+            }
+        }
+    }
+
+    /** Call it once the ledger has the backup, whose adjustments come first. */
+    public void sendBackfills() {
+        point.backfillScans()
+                .forEach((log, scan) -> new OldLog(log, scan, point.identitiesFromS())
+                        .takeBefore(point.throughS(), (same, block) -> {
+                            IntPredicate recorded = recorded(log, block);
+                            while (block.events.next()) {
+                                if (isBilledLater(block, recorded)) {
+                                    backfills.add(written(block.events));
+                                }
+                            }
+                        }));
+        backfills.flush();
+        logs.await();
+    }
+
+    /** Of the event at which the block's reader stands. */
+    private boolean isBilledLater(Block block, IntPredicate recorded) {
+        return block.backfilled && (timeS(block.events) >= relivedFromS || !recorded.test(block.events.position()));
+    }
+
+    private IntPredicate recorded(int oldLog, Block block) {
+        BitSet places = new BitSet();
+        if (block.backfilled) {
+            point.recorded(oldLog)
+                    .recordedOf(block.serial, block.events.another())
+                    .forEach(range -> places.set(range.from(), Math.min(range.until(), block.events.count())));
+        }
+        return places::get;
+    }
+
+    private static long timeS(BlockReader event) {
+        return Math.floorDiv(event.timeNanos(), EventFormat.NANOS_PER_SECOND);
+    }
+
+    private EventReader written(BlockReader event) {
+        single.truncate(0);
+        write(event, single);
+        EventReader reader = new EventReader(single.bytes());
+        reader.next();
+        return reader;
+    }
+
+    private static void write(BlockReader event, Encoder out) {
+        EventFormat.write(
+                out,
+                event.timeNanos(),
+                event.tenantBytes(),
+                Bytes.utf8(event.meter()),
+                Bytes.utf8(event.source()),
+                Bytes.utf8(event.id()),
+                event.value(),
+                event.rest());
+    }
+
+    private CarriedIdentities identitiesOf(Bytes run, ScannedRun scanner) {
+        Fingerprints found = new Fingerprints();
+        scanner.scan(run, found);
+        Encoder packed = new Encoder(found.size() * CarriedIdentities.BYTES_EACH);
+        for (int i = 0; i < found.size(); i++) {
+            CarriedIdentities.putFingerprint(found.high(i), (int) found.low(i), packed);
+        }
+        return new CarriedIdentities(List.of(key), settings.latenessS() + 1, latestS, packed.bytes());
+    }
+
+    private void remember(int log, CarriedIdentities identities) {
+        logs.remember(log, ++arrivals, identities);
+    }
+
+    /** Events that wait for their logs. */
+    private final class Runs {
+        private final Map<Integer, Encoder> byLog = new TreeMap<>();
+        private final ObjIntConsumer<Bytes> sender;
+
+        Runs(ObjIntConsumer<Bytes> sender) {
+            this.sender = sender;
+        }
+
+        void add(EventReader event) {
+            int log = partitioner.log(event);
+            Encoder run = byLog.computeIfAbsent(log, first -> new Encoder());
+            if (run.putRaw(event.array(), event.offset(), event.length()).size() >= RUN_BYTES) {
+                byLog.remove(log);
+                sender.accept(run.bytes(), log);
+            }
+        }
+
+        void flush() {
+            byLog.forEach((log, run) -> sender.accept(run.bytes(), log));
+            byLog.clear();
+        }
+    }
+
+    /** One of the lost cluster's logs, in the order of log time. */
+    private final class OldLog {
+        private final int log;
+        private final SegmentScan scan;
+        private final long fromS;
+
+        private final Deque<Block> blocks = new ArrayDeque<>();
+        private final Deque<Segment.Logged<Arrival>> arrived = new ArrayDeque<>();
+        private long serial;
+
+        OldLog(int log, SegmentScan scan, long fromS) {
+            this.log = log;
+            this.scan = scan;
+            this.fromS = fromS;
+        }
+
+        /** The next log time at which it has anything. */
+        long nextS() {
+            while (blocks.isEmpty() && arrived.isEmpty()) {
+                Segment segment = scan.next();
+                if (segment == null) {
+                    return Long.MAX_VALUE;
+                }
+                segment.arrived().stream().filter(each -> each.timeS() >= fromS).forEach(arrived::add);
+                segment.forEach((loggedS, backfilled, events) -> {
+                    serial = backfilled ? Math.max(serial + 1, Backfill.serial(loggedS, 1)) : serial;
+                    if (loggedS >= fromS) {
+                        blocks.add(new Block(loggedS, backfilled, serial, events));
+                    }
+                });
+            }
+            return Math.min(
+                    blocks.isEmpty() ? Long.MAX_VALUE : blocks.element().loggedS,
+                    arrived.isEmpty() ? Long.MAX_VALUE : arrived.element().timeS());
+        }
+
+        void takeBefore(long endS, BiConsumer<Integer, Block> taker) {
+            for (long nextS = nextS(); nextS < endS; nextS = nextS()) {
+                if (!arrived.isEmpty() && arrived.element().timeS() == nextS) {
+                    passOn(arrived.remove().item());
+                } else {
+                    taker.accept(log, blocks.remove());
+                }
+            }
+        }
+
+        /** The lost cluster had these from a restore of its own. */
+        private void passOn(Arrival arrival) {
+            IdentityTransfer.heirs(
+                            settings.partitioner()
+                                    .withLogs(arrival.logs())
+                                    .with(point.timeline().routing().widths()),
+                            partitioner)
+                    .get(log)
+                    .forEach(heir -> remember(heir, arrival.identities()));
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package dev.switchyard.server.archive;
+
+import dev.switchyard.core.archive.ArchiveOwner;
+import dev.switchyard.core.archive.ClusterCut;
+import dev.switchyard.core.archive.HistoryArchiver;
+import dev.switchyard.core.archive.LogArchiver;
+import dev.switchyard.core.archive.ObjectStore;
+import dev.switchyard.core.backup.KeptWindows;
+import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.control.Past;
+import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.server.api.reads.RowReads;
+import dev.switchyard.server.control.ClusterLink;
+import dev.switchyard.server.control.ControlPlane;
+import dev.switchyard.server.http.Response;
+import dev.switchyard.server.http.Streamed;
+import dev.switchyard.server.ledger.BackupRoutes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a {@link HistoryArchiver} on the calls that {@code backup} makes. */
+public final class HistoryCopy implements Copy {
+    private static final Grant READER = new Grant("(archive)", Grant.Role.READ, null);
+
+    private final ClusterLink control;
+    private final HistoryArchiver archiver;
+
+    public record Cluster(ControlPlane control, BackupRoutes backups, RowReads reads)
+            implements HistoryArchiver.Source {
+        @Override
+        public @Nullable ClusterCut cut() {
+            if (Past.holds(control.timeline(), control.past())) {
+                return null;
+            }
+            BackupRoutes.Standing ledger = backups.standing().join();
+            Timeline timeline = control.timeline();
+            return new ClusterCut(
+                    ledger.start(), ledger.recorded(), ledger.inheritedThroughS(), timeline, control.jobs());
+        }
+
+        @Override
+        public void windows(long afterPosition, long throughPosition, Consumer<Bytes> frames) {
+            Response page = backups.windows(reads, READER, afterPosition, throughPosition)
+                    .join();
+            Streamed rest = page.rest();
+            try {
+                for (Bytes part = page.body();
+                        part != null;
+                        part = rest == null ? null : rest.parts().next()) {
+                    frames.accept(part);
+                }
+            } finally {
+                if (rest != null) {
+                    rest.release().run();
+                }
+            }
+        }
+
+        @Override
+        public Bytes adjustments(long afterPosition, long throughPosition) {
+            return backups.adjustments(afterPosition, throughPosition).join();
+        }
+
+        @Override
+        public KeptWindows kept() {
+            return backups.standing().join().start().history().kept();
+        }
+
+        @Override
+        public Bytes jar(String sha256) {
+            try {
+                return Bytes.of(Files.readAllBytes(control.jar(sha256).join()));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
+    HistoryCopy(ClusterLink control, HistoryArchiver.Source cluster, ObjectStore store, ArchiveOwner owner) {
+        this.control = control;
+        archiver = new HistoryArchiver(store, owner, cluster);
+    }
+
+    @Override
+    public boolean step() {
+        if (control.timeline().timeS() / LogArchiver.SEGMENT_S > throughS() / LogArchiver.SEGMENT_S) {
+            archiver.step();
+        }
+        return false;
+    }
+
+    @Override
+    public long sinceS() {
+        return 0;
+    }
+
+    @Override
+    public long throughS() {
+        return archiver.throughS();
+    }
+}
