@@ -36,7 +36,7 @@ class CertificateRenewalTest {
             user.awaitLogTime(end.plusSeconds(3));
             local.kill("node-2");
             local.up();
-            assertThat(user.send(HttpUser.events("e", 5, Instant.now()))).containsOnly("accepted");
+            user.sendNew(HttpUser.events("e", 5, Instant.now()));
         }
     }
 

@@ -37,7 +37,7 @@ class ClockJumpTest {
                     .contains("clocks say");
 
             Instant now = Instant.now();
-            assertThat(user.send(HttpUser.events("e", 3, now))).containsOnly("accepted");
+            user.sendNew(HttpUser.events("e", 3, now));
             window = Window.containing(2, now.getEpochSecond());
             sealed = user.awaitSealed(window);
             assertThat(sealed.findValuesAsText("sum")).containsExactly("1.5", "1.5", "1.5");

@@ -46,8 +46,7 @@ class GrowthTest {
             assertThat(user.send(HttpUser.events("first", 200, before))).containsOnly("duplicate");
             assertThat(user.send(HttpUser.events("first", 200, CLUSTER.status().logTime())))
                     .containsOnly("duplicate");
-            assertThat(user.send(HttpUser.events("second", 200, CLUSTER.status().logTime())))
-                    .containsOnly("accepted");
+            user.sendNew(HttpUser.events("second", 200, CLUSTER.status().logTime()));
             CLUSTER.local().start(victim);
             await("every node has a share of the logs", GrowthTest::isSpread);
             load.finish(Load.Until.SEALED, Duration.ofMinutes(1)).requireExact();

@@ -1,7 +1,6 @@
 package dev.switchyard.system;
 
 import static dev.switchyard.system.TestCluster.await;
-import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.control.leader.Status;
@@ -9,7 +8,6 @@ import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -31,7 +29,7 @@ record GuardedBills(TestCluster cluster) {
         List<?> batch = Stream.generate(() -> HttpUser.event(TENANT, meter, time, data))
                 .limit(events)
                 .toList();
-        assertThat(user().send(batch)).isEqualTo(Collections.nCopies(events, "accepted"));
+        user().sendNew(batch);
     }
 
     /** Meanwhile another tenant uses those meters, so that the guard has rows to compare. */

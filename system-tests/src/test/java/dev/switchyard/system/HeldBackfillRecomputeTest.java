@@ -42,7 +42,7 @@ class HeldBackfillRecomputeTest {
         biller.backfill(List.of(event("poison", Instant.now().minusSeconds(3600), 1)));
         Window large = Window.containing(LARGE_S, Instant.now().getEpochSecond() + 25);
         biller.user().awaitLogTime(start(large).plusSeconds(5));
-        assertThat(biller.backfill(List.of(event("acme", start(large), 5)))).containsOnly("adjusted");
+        biller.user().backfillNew(List.of(event("acme", start(large), 5)));
         biller.awaitAdjustments("acme", 2);
 
         CLUSTER.done("patch", "v1", "--like", "single", "--recompute");

@@ -51,12 +51,33 @@ record HttpUser(ClusterApi api) {
     }
 
     List<String> send(String path, List<?> events) {
+        return send(path, events, () -> {});
+    }
+
+    void sendNew(List<?> events) {
+        sendNew("/v1/events", events, "accepted");
+    }
+
+    void backfillNew(List<?> events) {
+        sendNew("/v1/events?backfill=true", events, "adjusted");
+    }
+
+    /** Each must get that status. Only after a try that had no verdict may it be a duplicate. */
+    private void sendNew(String path, List<?> events, String status) {
+        List<String> right = new ArrayList<>(List.of(status));
+        assertThat(send(path, events, () -> right.add("duplicate")))
+                .hasSameSizeAs(events)
+                .isSubsetOf(right);
+    }
+
+    private List<String> send(String path, List<?> events, Runnable onRetry) {
         List<String> statuses = new ArrayList<>();
         TestCluster.await("the events have verdicts", () -> {
             try {
                 return statuses.addAll(api.post(path, events, JsonNode.class).findValuesAsText("status"));
             } catch (ApiException e) {
                 assertThat(e.status()).as(e.getMessage()).isIn(0, 429, 503);
+                onRetry.run();
                 return false;
             }
         });

@@ -34,8 +34,7 @@ class MovedRestatementTest {
         try (TestCluster fresh = TestCluster.awaitingRestore(Biller.SHARDED).start()) {
             Biller biller = new Biller(fresh);
             fresh.done("restore", file, "--nothing-lost");
-            assertThat(biller.backfill(List.of(event("acme", start(restated), 2), event("other", start(plain), 5))))
-                    .containsOnly("adjusted");
+            biller.user().backfillNew(List.of(event("acme", start(restated), 2), event("other", start(plain), 5)));
 
             assertThat(biller.awaitAdjustments("other", 2)).contains("10s 1 5 backfill v1");
             assertThat(biller.user().statusOf(HttpUser.usagePath("acme", 10, restated.startS(), restated.endS())))

@@ -88,7 +88,7 @@ class PlannedMoveTest {
         try (TestCluster old = TestCluster.of(3, settings).start()) {
             old.done("backup", folder.resolve("ordinary"));
             List<?> first = List.of(event("acme", Instant.now(), 1));
-            assertThat(new HttpUser(old.api()).send(first)).containsExactly("accepted");
+            new HttpUser(old.api()).sendNew(first);
             accepted.incrementAndGet();
 
             CompletableFuture<JsonNode> closing =
@@ -199,10 +199,10 @@ class PlannedMoveTest {
                 biller.backfill(List.of(event(probe, start(other), 1)));
                 return biller.awaitAdjustments(probe, 2).contains("40s 2 2 backfill v1");
             });
-            assertThat(biller.backfill(List.of(
+            biller.user()
+                    .backfillNew(List.of(
                             event("poison", start(span), 1),
-                            event("poison", start(span).plusSeconds(5), 1))))
-                    .containsOnly("adjusted");
+                            event("poison", start(span).plusSeconds(5), 1)));
 
             assertThat(old.run("backup", file).exits(0).stderr()).contains("not adjustments yet");
         }

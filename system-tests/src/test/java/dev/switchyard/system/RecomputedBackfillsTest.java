@@ -42,8 +42,7 @@ class RecomputedBackfillsTest {
         // Most of it is left for the recompute.
         Window large = Window.containing(LARGE_S, Instant.now().getEpochSecond() + 20);
         biller.user().awaitLogTime(start(large).plusSeconds(5));
-        assertThat(biller.backfill(List.of(event("dropped", start(large), 7), event("doubled", start(large), 5))))
-                .containsOnly("adjusted");
+        biller.user().backfillNew(List.of(event("dropped", start(large), 7), event("doubled", start(large), 5)));
         biller.awaitAdjustments("doubled", 2);
 
         CLUSTER.done("patch", "v1", "--like", "good", "--recompute");
