@@ -6,6 +6,7 @@ import dev.switchyard.client.api.ApiException;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Release;
+import dev.switchyard.protocol.cloudevents.Rfc3339;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -14,7 +15,9 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.security.Security;
+import java.time.DateTimeException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -91,6 +94,7 @@ public final class Switchyard {
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .registerConverter(Duration.class, converter(Durations::parse))
+                .registerConverter(Instant.class, converter(Rfc3339::parse))
                 .registerConverter(GroupId.class, converter(GroupId::parse))
                 .setParameterExceptionHandler((problem, unused) -> root.wrongCall(problem))
                 .setExecutionExceptionHandler((problem, command, parsed) -> root.failed(problem))
@@ -123,7 +127,7 @@ public final class Switchyard {
         return text -> {
             try {
                 return parser.apply(text);
-            } catch (IllegalArgumentException e) {
+            } catch (IllegalArgumentException | DateTimeException e) {
                 throw new TypeConversionException(e.getMessage());
             }
         };

@@ -7,6 +7,7 @@ import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.reply.Differences;
 import dev.switchyard.core.rows.RowKey;
 import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.timeline.Bounds;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,7 +88,7 @@ class DifferencesTest {
     @CsvSource({"10, true, true", "11, true, false", "100, true, false", "100, false, true"})
     void aMemberThatOneSideLacksCountsThoughBothHaveAsManyUnlessTheGuardIsOlder(
             int respelled, boolean byMember, boolean allowed) {
-        GuardTerms guard = new GuardTerms(2, "v2", "v1", 10, List.of(), true, byMember);
+        GuardTerms guard = new GuardTerms(2, "v2", "v1", 10, List.of(), Map.of(), true, byMember);
         Epoch epoch = new Epoch(2, 0, Map.of("v2", BucketSet.ALL), Map.of(), guard, null, null);
         RowTable candidate = users(100, respelled);
 
@@ -96,6 +98,58 @@ class DifferencesTest {
         assertThat(List.of(guarded, inShadow))
                 .extracting(Comparison::forbidden)
                 .containsOnly(allowed ? 0 : 2 * respelled);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "cpu, 100, 80, 0",
+        "cpu, 100, 79.99999999999999999999, 1",
+        "cpu, 100, 100.01, 1",
+        "cpu, 100, 100000, 1",
+        "cpu, -100, -80, 0",
+        "cpu, -100, -120, 1",
+        "cpu, 100, -90, 1",
+        "cpu, 0, 1, 1",
+        "other, 100, 90, 1"
+    })
+    void boundsHoldExactlyAndInOneDirection(String meter, BigDecimal ofBase, BigDecimal ofCandidate, int forbidden) {
+        RowTable base = new RowTable();
+        RowTable candidate = new RowTable();
+        add(base, 0, ofBase);
+        add(candidate, 0, ofCandidate);
+
+        assertThat(forbiddenUnderADiscount(meter, base, candidate)).containsOnly(forbidden);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"80, 0, 0", "79, 0, 21", "101, 0, 1", "100, 1, 2"})
+    void boundsOfADistinctRowCountLostAndNewMembersApart(int members, int respelled, int forbidden) {
+        assertThat(forbiddenUnderADiscount("users", users(100), users(members, respelled)))
+                .containsOnly(forbidden);
+    }
+
+    @Test
+    void boundsHoldForTheCountAndForARowThatIsGone() {
+        RowTable base = new RowTable();
+        RowTable twice = new RowTable();
+        add(base, 0, BigDecimal.TEN);
+        add(twice, 0, BigDecimal.TEN);
+        add(twice, 0, BigDecimal.ZERO);
+
+        assertThat(forbiddenUnderADiscount("cpu", base, twice)).containsOnly(1);
+        assertThat(forbiddenUnderADiscount("cpu", base, new RowTable())).containsOnly(1);
+    }
+
+    /** Under the guard, and in shadow. The tolerance is for the other meters, and must not widen the bounds. */
+    private static List<Integer> forbiddenUnderADiscount(String meter, RowTable base, RowTable candidate) {
+        GuardTerms guard =
+                new GuardTerms(2, "v2", "v1", 1, List.of(), Map.of(meter, Bounds.parse("-20%..0%")), true, true);
+        Epoch epoch = new Epoch(2, 0, Map.of("v2", BucketSet.ALL), Map.of(), guard, null, null);
+        return List.of(
+                Differences.between(new Window(60, 0), epoch, "v1", 62, candidate, base, 1)
+                        .forbidden(),
+                Differences.between(new Window(60, 0), epoch, "v2", 62, base, candidate, 1)
+                        .forbidden());
     }
 
     private static RowTable users(int members) {

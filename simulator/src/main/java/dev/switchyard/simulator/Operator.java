@@ -12,10 +12,12 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.simulator.check.Decisions;
 import dev.switchyard.simulator.node.Node;
 import dev.switchyard.simulator.world.World;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Gives random commands, most of which make sense when they are given. */
 final class Operator {
@@ -36,6 +38,10 @@ final class Operator {
             List.of(Objects.requireNonNull(Simulation.FIRST_JOB.jarSha256()), Tokens.hash("another jar"));
 
     private static final List<String> ADDED_METERS = List.of("fees", "gauge");
+
+    /** A surcharge passes these in a large row, and not in a small one. */
+    private static final List<String> WITH_BOUNDS =
+            Stream.concat(ADDED_METERS.stream(), Stream.of("calls=0%..50%")).toList();
 
     private final World world;
     private final Client client;
@@ -120,11 +126,18 @@ final class Operator {
                 new Command.Patch(
                         version, null, Map.of("fails_on", world.oneOf(List.of("", "", Traffic.RARE_METER))), null);
             default ->
-                Command.RampSet.of(
+                new Command.RampSet(
                         candidate,
                         world.oneOf(List.of(1.0, 30.0, 50.0, 80.0, 100.0)),
-                        world.oneOf(List.of(Command.By.values())));
+                        world.oneOf(List.of(Command.By.values())),
+                        List.of(),
+                        List.of(),
+                        config.revision() % 5 == 0 ? secondBoundary() : null);
         };
+    }
+
+    private Instant secondBoundary() {
+        return Instant.ofEpochSecond((decisions.state().timeS() / smallestS + 2) * smallestS);
     }
 
     /** Uploads are repeated, overlap and break off. The founding jar is among them. */
@@ -168,7 +181,7 @@ final class Operator {
                 Command.By.BUCKETS,
                 false,
                 countsUsers ? 1 : 0,
-                ADDED_METERS,
+                config.revision() % 3 == 0 ? WITH_BOUNDS : ADDED_METERS,
                 List.of(),
                 List.of());
     }

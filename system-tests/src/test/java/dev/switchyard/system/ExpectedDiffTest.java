@@ -28,7 +28,7 @@ class ExpectedDiffTest {
 
     private final GuardedBills bills = new GuardedBills(CLUSTER);
 
-    /** Halves storage on purpose. By mistake, it can halve egress too. */
+    /** Halves storage on purpose. By mistake, it can halve egress too, and it misreads a unit. */
     public static final class Discount implements Job {
         private boolean careless;
 
@@ -39,6 +39,10 @@ class ExpectedDiffTest {
 
         @Override
         public void process(Event event, Meters meters) {
+            if (event.data().containsKey("unit")) {
+                meters.add(event.value().movePointRight(3));
+                return;
+            }
             boolean halved = event.meter().equals("storage")
                     || (careless && event.meter().equals("egress"));
             meters.add(halved ? event.value().multiply(new BigDecimal("0.5")) : event.value());
@@ -78,5 +82,20 @@ class ExpectedDiffTest {
         bills.awaitPhase(Phase.ROLLED_BACK);
         assertThat(CLUSTER.status().ramp().reason()).contains("meter egress");
         assertThat(bill(bills.awaitSealed(large))).isEqualTo("v2: 178.5");
+    }
+
+    @Test
+    @Order(3)
+    void aPriceOutsideItsBoundsIsRolledBackAndNeverSeals() {
+        CLUSTER.done("deploy", "v3", "--jar", CLUSTER.jar(Discount.class));
+        Window large = bills.rampUntilItOwnsALargeWindow("v3", "--expect-diff", "storage=-50%..0%");
+        bills.send(1, "storage", start(large), Map.of("value", 100));
+        bills.awaitFinal(GuardedBills.firstSmall(large), "v3: 50");
+        assertThat(CLUSTER.status().ramp().phase()).isEqualTo(Phase.RAMPING);
+
+        bills.send(1, "storage", start(large).plusSeconds(6), Map.of("value", 2, "unit", "kB"));
+        bills.awaitPhase(Phase.ROLLED_BACK);
+        assertThat(CLUSTER.status().ramp().reason()).contains("meter storage", "99900%");
+        assertThat(bill(bills.awaitSealed(large))).isEqualTo("v3: 102");
     }
 }

@@ -8,6 +8,7 @@ import dev.switchyard.core.control.Command.RampStart;
 import dev.switchyard.core.control.Command.Resume;
 import dev.switchyard.core.control.leader.RampPreview;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -29,7 +30,7 @@ import picocli.CommandLine.Parameters;
             RampStatusCommand.class
         })
 public final class RampCommand extends CommandGroup {
-    /** Which buckets make up a step. */
+    /** Which buckets make up a step, and when. */
     static final class Selection {
         @Option(
                 names = "--by",
@@ -37,14 +38,23 @@ public final class RampCommand extends CommandGroup {
                 description = "Whether a percentage is of recent events (the default) or of the 4,096 buckets.")
         private By by = By.TRAFFIC;
 
-        @Option(names = "--first", paramLabel = "TENANT", description = "Moves at the first step. May be repeated.")
+        @Option(
+                names = "--first",
+                paramLabel = "TENANT|@FILE",
+                description = "Moves at the first step. May be repeated.")
         private List<String> first = new ArrayList<>();
 
-        @Option(names = "--last", paramLabel = "TENANT", description = "Moves only at 100%%. May be repeated.")
+        @Option(names = "--last", paramLabel = "TENANT|@FILE", description = "Moves only at 100%%. May be repeated.")
         private List<String> last = new ArrayList<>();
 
         @Option(names = "--allow-unseen", description = "Take tenants that have no usage yet.")
         private boolean allowUnseen;
+
+        @Option(
+                names = "--at",
+                paramLabel = "TIME",
+                description = "The boundary of the first step, such as 2027-02-01T00:00:00Z.")
+        private @Nullable Instant at;
     }
 
     /** What {@code start} does and {@code plan} shows. */
@@ -78,9 +88,10 @@ public final class RampCommand extends CommandGroup {
 
         @Option(
                 names = "--expect-diff",
-                paramLabel = "METER",
+                paramLabel = "METER[=BOUNDS]",
                 split = ",",
-                description = "These meters may differ from the base's. The others are guarded.")
+                description =
+                        "These meters may differ from the base's, by any amount or as in egress=-20%%..0%%. The others are guarded.")
         private List<String> expectDiff = new ArrayList<>();
 
         RampStart plan() {
@@ -92,8 +103,9 @@ public final class RampCommand extends CommandGroup {
                     allowDiff,
                     tolerance,
                     expectDiff,
-                    selection.first,
-                    selection.last);
+                    TenantNames.of(selection.first),
+                    TenantNames.of(selection.last),
+                    selection.at);
         }
     }
 
@@ -145,7 +157,13 @@ public final class RampCommand extends CommandGroup {
         public Integer call() {
             return print(connect()
                     .execute(
-                            new RampSet(version, percent, selection.by, selection.first, selection.last),
+                            new RampSet(
+                                    version,
+                                    percent,
+                                    selection.by,
+                                    TenantNames.of(selection.first),
+                                    TenantNames.of(selection.last),
+                                    selection.at),
                             selection.allowUnseen));
         }
     }

@@ -55,9 +55,11 @@ final class RampStatusCommand extends ClusterCommand {
 
     private record Result(Instant logTime, Status.@Nullable Ramp ramp) {}
 
-    /** A step by hand ends any plan, and nothing follows it by itself. */
+    /** A step by hand ends any plan, and nothing follows it by itself, unless a step has a time. */
     private static boolean underWay(Status.@Nullable Ramp ramp) {
-        return ramp != null && !RampText.ended(ramp) && ramp.phase() != Status.Phase.MANUAL;
+        return ramp != null
+                && !RampText.ended(ramp)
+                && (ramp.phase() != Status.Phase.MANUAL || !ramp.steps().isEmpty());
     }
 
     private static String describe(Status status) {

@@ -17,7 +17,12 @@ final class RampText {
     static String headline(Status.Ramp ramp) {
         String at = Words.percent(ramp.percent());
         String state = switch (ramp.phase()) {
-            case MANUAL -> "at " + at + ", set by hand";
+            case MANUAL ->
+                "at " + at + ", set by hand"
+                        + ramp.steps().stream()
+                                .map(next -> ", and goes to " + Words.percent(next.percent()) + " at " + next.at())
+                                .findAny()
+                                .orElse("");
             case SHADOW -> "in shadow";
             case RAMPING -> "at " + at;
             case COMPLETE -> "complete at " + at;
@@ -70,6 +75,9 @@ final class RampText {
         if (preview.baseRetiresAt() != null) {
             text.append(preview.base() + " can retire at " + preview.baseRetiresAt() + ".\n");
         }
+        preview.neighbours()
+                .forEach((option, count) -> text.append(
+                        "Other tenants with recent usage in the buckets of --" + option + ": " + count + ".\n"));
         preview.warnings().forEach(warning -> text.append("Warning: " + Text.line(warning) + "\n"));
         return text + "Nothing has moved. `ramp start` with the same options begins it.";
     }

@@ -308,7 +308,7 @@ public final class Backfiller {
             return;
         }
         Mismatch mismatch = left.next();
-        if (mismatch.guard().tolerancePercent() == 0) {
+        if (!mismatch.guard().allowsShares()) {
             finding.accept(step.finding(mismatch, mismatch.alone()));
             return;
         }

@@ -95,10 +95,20 @@ public sealed interface Command {
      *
      * @param first tenants whose buckets move at any step above 0
      * @param last tenants whose buckets move only at 100
+     * @param at the boundary at which it takes effect; null for the next
      */
     record RampSet(
-            String version, @JsonProperty(required = true) double percent, By by, List<String> first, List<String> last)
+            String version,
+            @JsonProperty(required = true) double percent,
+            By by,
+            List<String> first,
+            List<String> last,
+            @Nullable Instant at)
             implements Command {
+        public RampSet(String version, double percent, By by, List<String> first, List<String> last) {
+            this(version, percent, by, first, last, null);
+        }
+
         public RampSet {
             by = Objects.requireNonNullElse(by, By.TRAFFIC);
             first = Objects.requireNonNullElse(first, List.of());
@@ -116,7 +126,8 @@ public sealed interface Command {
      * @param overS the time from the first step to the last
      * @param allowDiff whether totals may differ by any amount
      * @param tolerancePercent by how much a row's count or sum may differ otherwise
-     * @param expectDiff the meters that may differ by any amount
+     * @param expectDiff the meters that may differ, as {@link ExpectedDiff} reads them
+     * @param at the boundary of the first step; null for as soon as the shadow allows
      */
     record RampStart(
             String version,
@@ -127,7 +138,8 @@ public sealed interface Command {
             double tolerancePercent,
             List<String> expectDiff,
             List<String> first,
-            List<String> last)
+            List<String> last,
+            @Nullable Instant at)
             implements Command {
         public static final List<Double> DEFAULT_STEPS = List.of(1.0, 5.0, 25.0, 50.0, 100.0);
         public static final long DEFAULT_OVER_S = 3600;
@@ -139,6 +151,19 @@ public sealed interface Command {
             by = Objects.requireNonNullElse(by, By.TRAFFIC);
             first = Objects.requireNonNullElse(first, List.of());
             last = Objects.requireNonNullElse(last, List.of());
+        }
+
+        public RampStart(
+                String version,
+                List<Double> steps,
+                Long overS,
+                By by,
+                boolean allowDiff,
+                double tolerancePercent,
+                List<String> expectDiff,
+                List<String> first,
+                List<String> last) {
+            this(version, steps, overS, by, allowDiff, tolerancePercent, expectDiff, first, last, null);
         }
 
         public static RampStart of(String version, List<Double> steps, long overS, boolean allowDiff) {

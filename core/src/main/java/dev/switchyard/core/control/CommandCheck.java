@@ -7,6 +7,8 @@ import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Widths;
+import dev.switchyard.protocol.Window;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +34,7 @@ public final class CommandCheck {
         try {
             Refusal.unless(Json.encode(command).length() <= MAX_BYTES, "a command holds at most 128 KiB");
             Refusal.unless(!(command instanceof Command.OfRestore), "only `switchyard restore` can ask for that");
-            checkJob(command);
+            checkJob(command, settings);
             checkCluster(command, settings);
             return null;
         } catch (Refusal refusal) {
@@ -40,7 +42,7 @@ public final class CommandCheck {
         }
     }
 
-    private static void checkJob(Command command) {
+    private static void checkJob(Command command, Settings settings) {
         if (command instanceof Command.Deploy deploy) {
             build(deploy.version(), deploy.jarSha256(), deploy.settings());
         } else if (command instanceof Command.Patch patch) {
@@ -70,8 +72,10 @@ public final class CommandCheck {
             name("version", set.version());
             Refusal.unless(set.percent() >= 0 && set.percent() <= 100, "the percentage must be from 0 to 100");
             tenants(set.first(), set.last());
+            boundary(set.at(), settings);
         } else if (command instanceof Command.RampStart start) {
             plan(start);
+            boundary(start.at(), settings);
         }
     }
 
@@ -142,13 +146,23 @@ public final class CommandCheck {
         Refusal.unless(
                 start.tolerancePercent() >= 0 && start.tolerancePercent() <= 100,
                 "the tolerance must be from 0 to 100 percent");
-        Refusal.unless(
-                start.expectDiff().stream().allMatch(meter -> meter != null && !meter.isEmpty()),
-                "a meter's name cannot be empty");
+        var unused = ExpectedDiff.parse(start.expectDiff());
         Refusal.unless(
                 !start.allowDiff() || start.expectDiff().isEmpty(),
                 "give --allow-diff for all meters or --expect-diff for some, not both");
         tenants(start.first(), start.last());
+    }
+
+    private static void boundary(@Nullable Instant at, Settings settings) {
+        if (at != null) {
+            Refusal.unless(
+                    at.getEpochSecond() > 0 && at.getEpochSecond() < 2 * MAX_SPAN_S, at + " is too far from now");
+            Window around = Window.containing(settings.smallestS(), at.getEpochSecond());
+            Refusal.unless(
+                    at.equals(Words.time(around.startS())),
+                    "%s is not a window's boundary; the nearest are %s and %s"
+                            .formatted(at, Words.time(around.startS()), Words.time(around.endS())));
+        }
     }
 
     private static void tenants(List<String> first, List<String> last) {

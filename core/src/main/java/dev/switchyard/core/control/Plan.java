@@ -55,13 +55,23 @@ public record Plan(
     /** When each step took effect, or will if nothing holds it up. */
     public List<Long> scheduleS(long timeS, Settings settings) {
         List<Long> schedule = new ArrayList<>(doneAtS);
-        long shadowEndsS = dueS + TRIAL_WINDOWS * settings.smallestS() + settings.graceS();
-        long atS = settings.nextBoundaryS(Math.max(timeS, doneAtS.isEmpty() ? shadowEndsS + 1 : dueS - 1));
+        long atS = settings.nextBoundaryS(
+                Math.max(timeS, (doneAtS.isEmpty() ? Math.max(earliestStepS(settings), askedS()) : dueS) - 1));
         for (int step = doneAtS.size(); step < steps.size(); step++) {
             schedule.add(atS);
             atS += holdS(step, settings);
         }
         return schedule;
+    }
+
+    /** While it is in shadow. */
+    long earliestStepS(Settings settings) {
+        return settings.nextBoundaryS(dueS + TRIAL_WINDOWS * settings.smallestS() + settings.graceS() + 1);
+    }
+
+    /** The boundary that the operator named for the first step, or 0. */
+    public long askedS() {
+        return command.at() == null ? 0 : command.at().getEpochSecond();
     }
 
     public static long watchS(Settings settings) {

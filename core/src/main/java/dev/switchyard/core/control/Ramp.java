@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param step the candidate and where it stands
  * @param reply what the command that last set it was told, and is told again
  * @param guard the number of the guard that may roll it back; 0 if there is none
+ * @param next a step by hand that waits for its time
  */
 public record Ramp(
         String from,
@@ -17,7 +18,19 @@ public record Ramp(
         @Nullable Plan plan,
         @Nullable String reason,
         Outcome reply,
-        long guard) {
+        long guard,
+        Command.@Nullable RampSet next) {
+    public Ramp(
+            String from,
+            Command.RampSet step,
+            Phase phase,
+            @Nullable Plan plan,
+            @Nullable String reason,
+            Outcome reply,
+            long guard) {
+        this(from, step, phase, plan, reason, reply, guard, null);
+    }
+
     public String candidate() {
         return step.version();
     }
@@ -37,7 +50,7 @@ public record Ramp(
     }
 
     public Ramp withGuard(long number) {
-        return new Ramp(from, step, phase, plan, reason, reply, number);
+        return new Ramp(from, step, phase, plan, reason, reply, number, next);
     }
 
     Ramp with(Phase nextPhase, Plan nextPlan) {

@@ -43,7 +43,8 @@ public final class RampRules {
                 step.percent(),
                 step.by(),
                 ramp.step().first(),
-                ramp.step().last());
+                ramp.step().last(),
+                step.at());
     }
 
     /** The plan that the command would start now. */
@@ -51,6 +52,10 @@ public final class RampRules {
         requireCandidate(state.config, start.version());
         Plan plan = Plan.of(start, percentSoFar(state.config), state.settings.nextBoundaryS(state.timeS()));
         Refusal.unless(plan.hasNextStep(), start.version() + " is already past every step; give higher ones");
+        long earliestS = plan.earliestStepS(state.settings);
+        Refusal.unless(
+                start.at() == null || plan.askedS() >= earliestS,
+                start.at() + " leaves no time for the shadow; the earliest first step is at " + Words.time(earliestS));
         return plan;
     }
 
@@ -60,7 +65,9 @@ public final class RampRules {
         boolean alreadyAll = step.percent() == 100
                 && step.version().equals(state.config.base())
                 && (ramp == null || !ramp.unfinished());
-        if (ramp != null && ramp.phase() == Phase.MANUAL && ramp.step().equals(step)) {
+        if (ramp != null
+                && ramp.phase() == Phase.MANUAL
+                && Objects.requireNonNullElse(ramp.next(), ramp.step()).equals(step)) {
             return ramp.reply();
         }
         if (alreadyAll) {
@@ -70,15 +77,50 @@ public final class RampRules {
             return stepReply(step, state.timeline.routing().newest());
         }
         requireCandidate(state.config, step.version());
+        Instant soonest = Words.time(state.settings.nextBoundaryS(state.timeS()));
+        Instant at = Objects.requireNonNullElse(step.at(), soonest);
+        Refusal.unless(!at.isBefore(soonest), at + " has passed; the next boundary is " + soonest);
+        if (at.isAfter(soonest)) {
+            return schedule(step);
+        }
         Refusal.ifAny(objection);
+        return take(step, Objects.requireNonNull(buckets));
+    }
+
+    /** The ramp begins now, so that no other candidate gets in between. */
+    private Outcome schedule(Command.RampSet step) {
+        Refusal.unless(
+                state.config.livePlan() == null,
+                "a plan is under way; let it finish, or end it with rollback or a step without --at");
+        Outcome reply = Outcome.done(
+                "%s goes to %s at %s, unless another step or a rollback comes first"
+                        .formatted(step.version(), Words.percent(step.percent()), step.at()),
+                Map.of("effective_from", Objects.requireNonNull(step.at())));
+        var until =
+                new Command.RampSet(step.version(), percentSoFar(state.config), step.by(), step.first(), step.last());
+        state.config = state.config.withRamp(
+                new Ramp(state.config.base(), until, Phase.MANUAL, null, null, reply, guardSoFar(), step));
+        state.note(actor, "ramp_schedule", reply.message(), null);
+        return reply;
+    }
+
+    /** A step by hand goes on with the same ramp, so the guard of its earlier windows may still roll it back. */
+    private long guardSoFar() {
+        Ramp ramp = state.config.ramp();
+        return ramp != null && ramp.unfinished() ? ramp.guard() : 0;
+    }
+
+    private static String lateness(@Nullable Instant asked, Epoch epoch) {
+        return asked == null || asked.getEpochSecond() == epoch.effectiveFromS() ? "" : "; it was due at " + asked;
+    }
+
+    private Outcome take(Command.RampSet step, BucketSet buckets) {
         String base = state.config.base();
-        Epoch epoch = split(base, step.version(), Objects.requireNonNull(buckets), Map.of(), null);
+        Epoch epoch = split(base, step.version(), buckets, Map.of(), null);
         Outcome reply = stepReply(step, epoch);
         Phase phase = step.percent() == 100 ? Phase.COMPLETE : Phase.MANUAL;
-        // A step by hand goes on with the same ramp, so the guard of its earlier windows may still roll it back.
-        long guard = ramp != null && ramp.unfinished() ? ramp.guard() : 0;
-        state.config = state.config.withRamp(new Ramp(base, step, phase, null, null, reply, guard));
-        state.note(actor, "ramp_set", reply.message(), epoch.number());
+        state.config = state.config.withRamp(new Ramp(base, step, phase, null, null, reply, guardSoFar()));
+        state.note(actor, "ramp_set", reply.message() + lateness(step.at(), epoch), epoch.number());
         return reply;
     }
 
@@ -102,12 +144,13 @@ public final class RampRules {
         Map<String, Object> fields = epochFields(epoch);
         fields.put("steps", plan.steps());
         Outcome reply = Outcome.done(
-                "%s runs in shadow from %s, then goes to %s over %s"
+                "%s runs in shadow from %s, then goes to %s over %s%s"
                         .formatted(
                                 start.version(),
                                 Words.time(plan.startS()),
                                 plan.steps().stream().map(Words::percent).collect(Collectors.joining(", ")),
-                                Durations.format(start.overS())),
+                                Durations.format(start.overS()),
+                                start.at() == null ? "" : ", from " + start.at()),
                 fields);
         var step = new Command.RampSet(
                 start.version(), percentSoFar(state.config), start.by(), start.first(), start.last());
@@ -127,12 +170,26 @@ public final class RampRules {
     /** For a guard that begins with the next epoch. */
     private @Nullable GuardTerms terms(Command.RampStart start, String base) {
         long number = state.timeline.routing().newestNumber() + 1;
+        ExpectedDiff expected = ExpectedDiff.parse(start.expectDiff());
         return start.allowDiff()
                 ? null
-                : new GuardTerms(number, start.version(), base, start.tolerancePercent(), start.expectDiff());
+                : new GuardTerms(
+                        number,
+                        start.version(),
+                        base,
+                        start.tolerancePercent(),
+                        expected.unbounded(),
+                        expected.bounded(),
+                        true,
+                        true);
     }
 
     void step(Change.Step change) {
+        Command.RampSet scheduled = lastRamp().next();
+        if (scheduled != null) {
+            var unused = take(scheduled, change.buckets());
+            return;
+        }
         Ramp ramp = planned();
         Plan plan = Objects.requireNonNull(ramp.plan());
         Command.RampSet step = plan.nextStep();
@@ -147,7 +204,13 @@ public final class RampRules {
                 null,
                 ramp.reply(),
                 guard == null ? ramp.guard() : guard.number()));
-        state.note(actor, "ramp_step", stepReply(step, epoch).message() + change.note(), epoch.number());
+        state.note(
+                actor,
+                "ramp_step",
+                stepReply(step, epoch).message()
+                        + change.note()
+                        + lateness(plan.doneAtS().isEmpty() ? plan.command().at() : null, epoch),
+                epoch.number());
     }
 
     void finish() {

@@ -305,7 +305,7 @@ final class RecomputeRules {
 
     private boolean mayDiffer(Window window) {
         GuardTerms guard = state.timeline.routing().guardOf(window.startS());
-        return guard != null && (!guard.expectDiff().isEmpty() || guard.tolerancePercent() > 0);
+        return guard != null && !guard.allowsNoDifference();
     }
 
     private static void refuseGap(@Nullable String gap) {

@@ -143,7 +143,7 @@ final class GuardedWindow {
         boolean smallest = window.sizeS() == settings.smallestS();
         boolean first = known.comparedAtS == 0 && smallest && closed;
         // Before the close, a part of a window may be outside a tolerance that the whole is within.
-        boolean telling = closed || (!smallest && terms.tolerancePercent() == 0);
+        boolean telling = closed || (!smallest && !terms.allowsShares());
         boolean rested = bothS
                 >= known.comparedAtS
                         + (smallest ? LEAST_COMPARING_GAP_S : Math.max(LEAST_COMPARING_GAP_S, settings.smallestS()));

@@ -100,6 +100,7 @@ public final class EpochJson {
         String base = "";
         double tolerancePercent = 0;
         List<String> expectDiff = new ArrayList<>();
+        Map<String, Bounds> bounds = new HashMap<>();
         boolean ofBase = false;
         boolean byMember = false;
         while (in.nextToken() == JsonToken.FIELD_NAME) {
@@ -111,6 +112,11 @@ public final class EpochJson {
                 case "tolerance_percent" -> tolerancePercent = in.getDoubleValue();
                 case "of_base" -> ofBase = in.getBooleanValue();
                 case "by_member" -> byMember = in.getBooleanValue();
+                case "bounds" -> {
+                    while (in.nextToken() == JsonToken.FIELD_NAME) {
+                        bounds.put(in.currentName(), Bounds.parse(in.nextTextValue()));
+                    }
+                }
                 case "expect_diff" -> {
                     while (in.nextToken() == JsonToken.VALUE_STRING) {
                         expectDiff.add(in.getText());
@@ -119,7 +125,15 @@ public final class EpochJson {
                 default -> throw unknown(in);
             }
         }
-        return new GuardTerms(number, candidate, base, tolerancePercent, List.copyOf(expectDiff), ofBase, byMember);
+        return new GuardTerms(
+                number,
+                candidate,
+                base,
+                tolerancePercent,
+                List.copyOf(expectDiff),
+                Map.copyOf(bounds),
+                ofBase,
+                byMember);
     }
 
     private static Map<String, BucketSet> readBuckets(JsonParser in) throws IOException {

@@ -26,8 +26,17 @@ class EpochJsonTest {
             // A version may be named like a field.
             Map<String, BucketSet> owners = Map.of("owners", some, "v" + number, some.complement());
             Map<String, BucketSet> shadows = random.nextBoolean() ? Map.of() : Map.of("number", some);
-            GuardTerms guard =
-                    random.nextBoolean() ? null : new GuardTerms(number, "owners", "v1", 0.25, List.of("base", "a\"b"));
+            GuardTerms guard = random.nextBoolean()
+                    ? null
+                    : new GuardTerms(
+                            number,
+                            "owners",
+                            "v1",
+                            0.25,
+                            List.of("base", "a\"b"),
+                            number % 2 == 0 ? Map.of() : Map.of("cpu", Bounds.parse("-2.50%..0")),
+                            true,
+                            true);
             LedgerOrder order = random.nextBoolean()
                     ? null
                     : new LedgerOrder(

@@ -153,7 +153,19 @@ final class ControlRoutes {
         }
         return checkTenants(plan, request)
                 .thenCompose(checked -> control.preview(plan))
+                .thenCompose(preview -> preview.succeeded()
+                        ? withNeighbours(preview, plan)
+                        : CompletableFuture.completedFuture(preview))
                 .thenApply(ControlRoutes::render);
+    }
+
+    private CompletableFuture<Outcome> withNeighbours(Outcome preview, Command.RampStart plan) {
+        return tenants.neighboursOf(plan.first()).thenCombine(tenants.neighboursOf(plan.last()), (first, last) -> {
+            ObjectNode counts = preview.reply().withObjectProperty("neighbours");
+            first.ifPresent(count -> counts.put("first", count));
+            last.ifPresent(count -> counts.put("last", count));
+            return preview;
+        });
     }
 
     private CompletableFuture<Response> putJar(Request request) {

@@ -4,7 +4,10 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.CommandCheck;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.http.Problem;
@@ -12,7 +15,10 @@ import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.transport.Futures;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -23,6 +29,7 @@ record KnownTenants(LedgerClient ledger, Settings settings, LongSupplier logTime
     /** Of each size. In hours, that is over a billing month. */
     private static final int WINDOWS_SEARCHED = 1000;
 
+    private static final int NEWEST_WINDOWS = 24;
     private static final int MOST_NAMED = 10;
 
     /** Ends a read at its first row, with {@link RowSink.TooLarge}. */
@@ -53,6 +60,37 @@ record KnownTenants(LedgerClient ledger, Settings settings, LongSupplier logTime
                     : hasUsage(tenant).thenAccept(has -> unseen.addAll(has ? List.of() : List.of(tenant))));
         }
         return looked.thenRun(() -> refuse(unseen));
+    }
+
+    /** How many other tenants have usage in these tenants' buckets, in the newest windows of any size. */
+    CompletableFuture<OptionalInt> neighboursOf(List<String> tenants) {
+        if (tenants.isEmpty()) {
+            return CompletableFuture.completedFuture(OptionalInt.empty());
+        }
+        Set<String> found = new HashSet<>();
+        RowSink names = new RowSink() {
+            @Override
+            public void add(int window, Bytes block) {
+                for (RowReader row = new RowReader(block); row.next(); ) {
+                    found.add(row.tenant());
+                }
+            }
+
+            @Override
+            public long limitBytes() {
+                return Long.MAX_VALUE;
+            }
+        };
+        Selection buckets = new Selection(null, BucketSet.of(tenants.stream().mapToInt(Partitioner::bucket)));
+        CompletableFuture<?> read = CompletableFuture.completedFuture(null);
+        for (long sizeS : settings.windowsS()) {
+            Window first = Window.containing(sizeS, logTimeS.getAsLong() - NEWEST_WINDOWS * sizeS);
+            read = read.thenCompose(before -> ledger.read(first, NEWEST_WINDOWS, buckets, names));
+        }
+        return read.thenApply(all -> {
+            tenants.forEach(found::remove);
+            return OptionalInt.of(found.size());
+        });
     }
 
     private static Stream<String> namedBy(Command command) {

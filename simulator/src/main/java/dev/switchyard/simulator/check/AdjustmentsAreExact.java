@@ -114,7 +114,7 @@ public final class AdjustmentsAreExact {
                 && guard != null
                 && guard.equals(decisions.state().timeline().routing().guardOf(cell.window.startS()))
                 && guard.candidate().equals(owner)
-                && guard.tolerancePercent() == 0
+                && !guard.allowsShares()
                 && deployed.containsAll(Set.of(owner, guard.base()));
         if (guard != null && mustMatch) {
             Predicate<Expected.Series> guarded = series -> !guard.expectDiff().contains(series.meter());

@@ -2,12 +2,15 @@ package dev.switchyard.simulator.check;
 
 import dev.switchyard.core.ledger.reply.Total;
 import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.timeline.Bounds;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -36,8 +39,18 @@ final class BadRowsNeverSeal {
                         total -> Expected.Series.of(total.row()), total -> Expected.Sum.of(total.row())));
         right.keySet().removeIf(series -> guard.expectDiff().contains(series.meter()));
         sealed.keySet().removeIf(series -> guard.expectDiff().contains(series.meter()));
+        right.replaceAll((series, ofBase) -> {
+            Bounds bounds = guard.bounds().get(series.meter());
+            Expected.Sum own = sealed.get(series);
+            return bounds != null && own != null && isWithin(bounds, ofBase, own) ? own : ofBase;
+        });
         Violation.unless(
                 sealed.equals(right), "a guarded window sealed with %s, not the base's %s: %s", sealed, right, header);
+    }
+
+    private static boolean isWithin(Bounds bounds, Expected.Sum base, Expected.Sum own) {
+        return bounds.allow(BigDecimal.valueOf(base.count()), BigDecimal.valueOf(own.count()))
+                && bounds.allow(Objects.requireNonNull(base.value()), Objects.requireNonNull(own.value()));
     }
 
     /** A period unites its windows' members, so under a tolerance it matters which they are, and not just how many. */

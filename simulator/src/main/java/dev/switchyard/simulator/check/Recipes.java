@@ -38,7 +38,7 @@ record Recipes(Decisions decisions) {
         Outcomes base = billed(event, decisions.builds.jobsOf(guard.base(), null));
         Outcomes either = base.or(billed(event, own));
         if (decisions.builds.guardOf(epoch) == null
-                || guard.tolerancePercent() > 0
+                || guard.allowsShares()
                 || isRetired(guard.base())
                 || isRetired(owner)) {
             return either;

@@ -17,7 +17,7 @@ record HoldReport(Recomputes known, LedgerSummary ledger, List<Status.Stuck> stu
     List<Status.Guard> guards() {
         return known.activeGuards(ledger.sealing().sealedS()).stream()
                 .map(terms -> new Status.Guard(
-                        terms.candidate(), terms.base(), terms.expectDiff(), Words.time(known.endsAtS(terms))))
+                        terms.candidate(), terms.base(), terms.expectedAsGiven(), Words.time(known.endsAtS(terms))))
                 .toList();
     }
 

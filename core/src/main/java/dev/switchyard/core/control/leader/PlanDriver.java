@@ -1,6 +1,7 @@
 package dev.switchyard.core.control.leader;
 
 import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Plan;
 import dev.switchyard.core.control.Ramp;
@@ -10,6 +11,8 @@ import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.protocol.Partitioner;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,8 @@ import org.jspecify.annotations.Nullable;
 final class PlanDriver {
     /** A step is committed only just before its boundary, so that a pause or the guard can still stop it. */
     private static final long LEAD_S = 5;
+    /** A step at a named time must not miss it for an election. */
+    private static final long NAMED_LEAD_S = 30;
     /** On a quiet cluster, the first step needs only one window with rows among so many. */
     private static final int QUIET_WINDOWS = 2 * Plan.TRIAL_WINDOWS;
 
@@ -46,7 +51,7 @@ final class PlanDriver {
         Plan plan = state.config.livePlan();
         if (ramp == null || plan == null) {
             guarded = "";
-            return Optional.empty();
+            return ramp == null ? Optional.empty() : scheduled(ramp, traffic);
         }
         if (!guarded.equals(ramp.candidate() + plan.startS())) {
             guarded = ramp.candidate() + plan.startS();
@@ -70,18 +75,37 @@ final class PlanDriver {
         if (!plan.hasNextStep()) {
             return Optional.of(new Change.Finish(revision));
         }
-        if (state.settings.nextBoundaryS(state.timeS()) - state.timeS() > LEAD_S) {
+        if (!isTimeFor(plan.doneAtS().isEmpty() ? plan.command().at() : null)) {
             return Optional.empty();
         }
-        BucketSet held = state.timeline.routing().newest().buckets(Lane.owner(ramp.candidate()));
-        BucketSet buckets = BucketPicker.pick(plan.nextStep(), held, ramp.step().percent(), traffic);
         String note = ramp.phase() != Status.Phase.SHADOW
                 ? ""
                 : ", after %d shadow windows with %d rows"
                         .formatted(
                                 trials.size(),
                                 trials.stream().mapToLong(Comparison::rows).sum());
-        return Optional.of(new Change.Step(revision, buckets, note));
+        return Optional.of(step(ramp, plan.nextStep(), traffic, note));
+    }
+
+    /** Its time matters more than its exact share, so it goes by buckets if the ledger is silent. */
+    private Optional<Change> scheduled(Ramp ramp, long @Nullable [] traffic) {
+        return Optional.ofNullable(ramp.next())
+                .filter(next -> isTimeFor(next.at()))
+                .map(next -> step(ramp, next, traffic == null ? new long[Partitioner.BUCKETS] : traffic, ""));
+    }
+
+    private boolean isTimeFor(@Nullable Instant named) {
+        long boundaryS = state.settings.nextBoundaryS(state.timeS());
+        return boundaryS - state.timeS() <= (named == null ? LEAD_S : NAMED_LEAD_S)
+                && (named == null || boundaryS >= named.getEpochSecond());
+    }
+
+    private Change step(Ramp ramp, Command.RampSet step, long[] traffic, String note) {
+        BucketSet held = state.timeline.routing().newest().buckets(Lane.owner(ramp.candidate()));
+        return new Change.Step(
+                state.config.revision(),
+                BucketPicker.pick(step, held, ramp.step().percent(), traffic),
+                note);
     }
 
     private boolean due(Ramp ramp, Plan plan, List<Comparison> trials) {

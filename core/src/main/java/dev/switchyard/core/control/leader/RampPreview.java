@@ -2,6 +2,7 @@ package dev.switchyard.core.control.leader;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shadowFrom when the first shadow window opens
  * @param baseRetiresAt when the base's last window seals; null if the plan stops short of 100
+ * @param neighbours for "first" and "last", if it names such tenants: how many others share their buckets
  */
 public record RampPreview(
         String base,
@@ -16,7 +18,19 @@ public record RampPreview(
         Instant shadowFrom,
         List<Step> steps,
         @Nullable Instant baseRetiresAt,
-        List<String> warnings) {
+        List<String> warnings,
+        Map<String, Integer> neighbours) {
+    /** Control knows no tenants. */
+    RampPreview(
+            String base,
+            String candidate,
+            Instant shadowFrom,
+            List<Step> steps,
+            @Nullable Instant baseRetiresAt,
+            List<String> warnings) {
+        this(base, candidate, shadowFrom, steps, baseRetiresAt, warnings, Map.of());
+    }
+
     /**
      * @param trafficPercent the share of recent events in its buckets; null with no traffic
      * @param reaches one for each window size, smallest first

@@ -246,6 +246,9 @@ public record StatusReport(
                         plan.steps().get(i), done, done || expected ? Words.time(schedule.get(i)) : null));
             }
         }
+        if (ramp.next() != null) {
+            steps.add(new Status.Step(ramp.next().percent(), false, ramp.next().at()));
+        }
         return new Status.Ramp(
                 ramp.from(),
                 ramp.candidate(),

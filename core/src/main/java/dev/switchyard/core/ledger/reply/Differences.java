@@ -5,6 +5,7 @@ import dev.switchyard.core.rows.RowState;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.spill.Alignment;
 import dev.switchyard.core.spill.Rows;
+import dev.switchyard.core.timeline.Bounds;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
@@ -180,6 +181,13 @@ public final class Differences {
                         guard.tolerancePercent() == 0
                                 ? 1
                                 : Math.max(share(ownerCount, otherCount), share(ownerValue, otherValue)));
+        Bounds bounds = guard == null || guard.bounds().isEmpty()
+                ? null
+                : guard.bounds().get(table.key(row).meter());
+        if (bounds != null) {
+            allowed = areWithin(bounds, ownerCount, otherCount)
+                    && (whole == null ? areWithin(bounds, ownerSum, otherSum) : areWithin(bounds, whole));
+        }
         forbidden += allowed ? 0 : 1;
         Comparison.Difference least = largest.size() < limit ? null : largest.peek();
         if (least != null
@@ -203,6 +211,19 @@ public final class Differences {
         if (largest.size() > limit) {
             largest.remove();
         }
+    }
+
+    private boolean areWithin(Bounds bounds, BigDecimal owners, BigDecimal other) {
+        return isOwnerTheBase() ? bounds.allow(owners, other) : bounds.allow(other, owners);
+    }
+
+    /** Members that are lost do not make up for those that are gained, since a period unites those of both versions. */
+    private boolean areWithin(Bounds bounds, DistinctRows.Pair row) {
+        DistinctRows.Side base = isOwnerTheBase() ? row.owners() : row.other();
+        DistinctRows.Side candidate = isOwnerTheBase() ? row.other() : row.owners();
+        BigDecimal members = BigDecimal.valueOf(base.members);
+        return bounds.allow(members, BigDecimal.valueOf(base.members - base.alone))
+                && bounds.allow(members, BigDecimal.valueOf(base.members + candidate.alone));
     }
 
     private static BigDecimal result(Aggregate aggregate, RowState state) {
@@ -259,7 +280,7 @@ public final class Differences {
     /** False under a guard of release 0.3, whose comparisons must come out as they did. */
     private boolean hasTolerance() {
         GuardTerms guard = epoch.guard();
-        return guard != null && guard.ofBase() && guard.tolerancePercent() > 0;
+        return guard != null && guard.ofBase() && guard.allowsShares();
     }
 
     private static BigDecimal gap(BigDecimal one, BigDecimal other) {
