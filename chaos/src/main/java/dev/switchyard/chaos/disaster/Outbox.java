@@ -81,6 +81,11 @@ public final class Outbox {
         return events.size();
     }
 
+    public void sendOne(ClusterApi api, String tenant, long timeS) {
+        events.add(new Kept(events.size(), tenant, timeS, 1));
+        sendLast(api, 1);
+    }
+
     /** Most are on time, and some early, late or too late. It throws if the cluster stays silent. */
     public void sendNew(ClusterApi api, int count) {
         long nowS = Instant.now().getEpochSecond();
@@ -89,6 +94,10 @@ public final class Outbox {
                     random.nextInt(4) > 0 ? 0 : random.nextLong(-3 * settings.latenessS(), settings.maxFutureS() - 1);
             events.add(new Kept(events.size(), tenant(random.nextInt(TENANTS)), nowS + offS, 1 + random.nextInt(1000)));
         }
+        sendLast(api, count);
+    }
+
+    private void sendLast(ClusterApi api, int count) {
         List<Kept> batch = events.subList(events.size() - count, events.size());
         JsonNode results = post(api, batch.stream().map(event -> event.json(event.timeS)));
         for (int i = 0; i < count; i++) {

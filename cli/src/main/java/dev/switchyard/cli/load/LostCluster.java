@@ -123,6 +123,11 @@ final class LostCluster {
     }
 
     private void loadAndDestroy(LocalCluster nodes, ClusterApi api, int losses) throws InterruptedException {
+        if (losses == 0) {
+            restated = Window.containing(
+                    settings(0).largestS(), api.status().logTime().getEpochSecond());
+            outbox.sendOne(api, Outbox.tenant(0), restated.startS());
+        }
         AtomicBoolean lost = new AtomicBoolean();
         CompletableFuture<Void> sending = CompletableFuture.runAsync(
                 () -> sendUntil(lost, api.withPatience(Duration.ZERO)), task -> new Thread(task, "outbox").start());
@@ -135,9 +140,7 @@ final class LostCluster {
                     .path("effective_from")
                     .asText());
             if (losses == 0) {
-                restated = Window.containing(
-                        settings(0).largestS(),
-                        from.getEpochSecond() - settings(0).largestS());
+
                 awaitSealed(api, restated);
                 run(
                         nodes,

@@ -180,6 +180,9 @@ final class ArchiveRestore {
     }
 
     private int report(RestorePoint point, BackupFile backup, String text) {
+        point.logsThatEndEarly()
+                .forEach(log -> out.note("WARNING: " + log
+                        + " ends well before its cluster did. It was behind, or has lost its last objects."));
         Instant through = Instant.ofEpochSecond(point.throughS());
         return out.result(
                 new Result(backup.start().clusterId(), through, backup.windows()),

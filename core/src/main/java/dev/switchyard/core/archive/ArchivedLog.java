@@ -16,7 +16,11 @@ public final class ArchivedLog {
     final Series segments;
 
     public ArchivedLog(ObjectStore store, ArchiveOwner owner, int log) {
-        segments = new Series(store, owner, "logs/" + log + "/");
+        segments = new Series(store, owner, prefixOf(log));
+    }
+
+    static String prefixOf(int log) {
+        return "logs/" + log + "/";
     }
 
     /** Null if it has none. */

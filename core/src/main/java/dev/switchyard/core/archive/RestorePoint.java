@@ -83,6 +83,14 @@ public final class RestorePoint {
         return throughS;
     }
 
+    /** Where the logs lie that end long before the cluster did. They were behind, or their last segments have been deleted. */
+    public List<String> logsThatEndEarly() {
+        return logs.entrySet().stream()
+                .filter(log -> log.getValue().throughS() < timeline().timeS() - 2 * LogArchiver.SEGMENT_S)
+                .map(log -> store.locate(ArchivedLog.prefixOf(log.getKey())))
+                .toList();
+    }
+
     public Settings settings() {
         return newest.start().settings();
     }

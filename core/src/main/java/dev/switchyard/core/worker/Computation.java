@@ -174,7 +174,8 @@ public final class Computation implements LogReader.Listener {
 
     @Override
     public void tick(long fromS, long toS, boolean flush) {
-        long lastDueS = flush ? Long.MAX_VALUE : toS - settings.graceS() - settings.smallestS();
+        // A replay from the archive parks nothing, so it can have rows of a window that has yet to open.
+        long lastDueS = flush ? toS : toS - settings.graceS() - settings.smallestS();
         CommitWriter commit = toS > task.cursorS() ? new CommitWriter(task, build, fromS, toS, chunkBytes, out) : null;
         for (ComputationPart part : parts) {
             part.drain(lastDueS, commit);

@@ -19,6 +19,7 @@ import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.worker.CommitCheck;
 import dev.switchyard.core.worker.Computation;
 import dev.switchyard.core.worker.StockJob;
 import dev.switchyard.core.worker.Task;
@@ -197,20 +198,18 @@ class LogArchiveTest {
 
     private static Map<String, Long> rows(Task.Scope scope, long asOfS, Checkpoint from, Stream<LogEntry> entries) {
         Map<String, Long> counts = new TreeMap<>();
-        Computation computation = new Computation(
-                SETTINGS,
-                new Task(Lane.owner("v1"), 0, from.timeS(), 0, scope),
-                from,
-                new StockJob(),
-                "b",
-                1 << 20,
-                commit -> {
-                    for (Commit.Block block : commit.fromS() < asOfS ? commit.blocks() : List.<Commit.Block>of()) {
-                        for (RowReader row = new RowReader(block.rows()); row.next(); ) {
-                            counts.merge(row.bucket() + " " + block.windowStartS(), row.count(), Long::sum);
-                        }
-                    }
-                });
+        Task task = new Task(Lane.owner("v1"), 0, from.timeS(), 0, scope);
+        CommitCheck check = new CommitCheck(SETTINGS, task, "b");
+        Computation computation = new Computation(SETTINGS, task, from, new StockJob(), "b", 1 << 20, commit -> {
+            Encoder sent = new Encoder();
+            commit.write(sent);
+            check.next(sent.bytes());
+            for (Commit.Block block : commit.fromS() < asOfS ? commit.blocks() : List.<Commit.Block>of()) {
+                for (RowReader row = new RowReader(block.rows()); row.next(); ) {
+                    counts.merge(row.bucket() + " " + block.windowStartS(), row.count(), Long::sum);
+                }
+            }
+        });
         entries.forEachOrdered(entry -> computation.apply(entry.index(), entry.bytes()));
         return counts;
     }
