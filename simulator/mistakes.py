@@ -359,6 +359,21 @@ MISTAKES = {
     "a restore forgets the corrections that were unfinished": [
         ("Restoration", "revisions.restore(start.inherited());", ""),
     ],
+    "levels: a checkpoint outlasts a correction before it": [
+        ("LevelHistory", "outdatedFromS.merge(bucket, fromS, Math::min)", "{}"),
+    ],
+    "levels: one goes on where nobody would see it stop": [
+        ("Undefined", "speaker.meters().contains(meter)", "true"),
+    ],
+    "levels: a recompute leaves them defined as they were": [
+        ("OwnersLevels", "recompute(window, order, epoch.number(), defined);", ""),
+    ],
+    "levels: a restatement leaves them defined as they were": [
+        ("LevelFold", "restatersToo || !each.restates()", "!each.restates()"),
+    ],
+    "levels: an incomplete window lacks the changes that the backup had": [
+        ("LevelHistory", "run.sizeS() > settings.smallestS() ? eras.size() : 0", "0"),
+    ],
 }
 
 # No seed has caught these yet, so they run only when a pattern names them. Unit and system tests cover them.

@@ -7,10 +7,14 @@ import dev.switchyard.core.spill.RowsGoneException;
 import dev.switchyard.protocol.Bytes;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -24,10 +28,13 @@ import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterOutputStream;
+import java.util.zip.InflaterInputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A folder for each bucket, with a file for each checkpoint: blocks with their lengths. Its name has the checksum, so
+ * A folder for each bucket, with a file for each checkpoint: compressed blocks with their lengths. Its name has the checksum, so
  * that an empty one takes no block of the disk. Nothing is
  * synced, and a failure costs only time, since a read can always fold the ledger's rows again.
  */
@@ -76,7 +83,7 @@ public final class DiskLevelCheckpoints implements LevelCheckpoints {
             if (read(name, block -> {})) {
                 file.setLastModified(System.currentTimeMillis());
                 return new Stored(name.atS, name.corrected, bytes, visitor -> {
-                    if (!read(name, visitor)) {
+                    if (!read(name, block -> visitor.accept(inflated(block)))) {
                         throw new RowsGoneException("a checkpoint of levels was dropped during the read");
                     }
                 });
@@ -87,19 +94,38 @@ public final class DiskLevelCheckpoints implements LevelCheckpoints {
     }
 
     /** Returns whether the file was there and whole. */
-    private static boolean read(Name name, Consumer<Bytes> visitor) {
+    private static boolean read(Name name, Consumer<byte[]> visitor) {
         CRC32C checksum = new CRC32C();
         try (DataInputStream in = new DataInputStream(
                 new CheckedInputStream(new BufferedInputStream(Files.newInputStream(name.file)), checksum))) {
             for (long left = Files.size(name.file); left > 0; ) {
                 byte[] block = in.readNBytes(Math.max(0, in.readInt()));
                 left -= Integer.BYTES + block.length;
-                visitor.accept(Bytes.of(block));
+                visitor.accept(block);
             }
             return checksum.getValue() == name.checksum;
-        } catch (IOException e) {
+        } catch (IOException | UncheckedIOException e) {
             return false;
         }
+    }
+
+    private static Bytes inflated(byte[] block) {
+        try (InputStream in = new InflaterInputStream(new ByteArrayInputStream(block))) {
+            return Bytes.of(in.readAllBytes());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static byte[] deflated(Bytes block) throws IOException {
+        ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+        Deflater quickly = new Deflater(Deflater.BEST_SPEED);
+        try (DeflaterOutputStream out = new DeflaterOutputStream(bytes, quickly)) {
+            out.write(block.array(), block.offset(), block.length());
+        } finally {
+            quickly.end();
+        }
+        return bytes.toByteArray();
     }
 
     @Override
@@ -132,8 +158,9 @@ public final class DiskLevelCheckpoints implements LevelCheckpoints {
         public void append(Bytes block) {
             try {
                 if (out != null) {
-                    out.writeInt(block.length());
-                    out.write(block.array(), block.offset(), block.length());
+                    byte[] stored = deflated(block);
+                    out.writeInt(stored.length);
+                    out.write(stored);
                 }
             } catch (IOException e) {
                 close();

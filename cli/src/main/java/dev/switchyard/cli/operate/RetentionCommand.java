@@ -88,6 +88,11 @@ public final class RetentionCommand extends ClusterCommand {
                     "sealed " + Durations.format(sizeS) + " windows",
                     keptS == null ? FOR_EVER : Durations.format(keptS));
         }
+        if (retention.windowsS().containsKey(status.settings().largestS())
+                && status.versions().stream()
+                        .anyMatch(version -> !version.levels().isEmpty())) {
+            out.note("Levels need the largest windows, so those from the first level on are kept all the same.");
+        }
         return out.result(retention, table.toString());
     }
 

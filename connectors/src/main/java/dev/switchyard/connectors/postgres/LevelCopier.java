@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class LevelCopier implements AutoCloseable {
     private static final int MOST_NAMED_TENANTS = 256;
     private static final int UNSEALED = 409;
+    /** One backfill with a time of 1970 must not have the sink fill every window since. */
+    private static final long MOST_WINDOWS_BEFORE_HISTORY = 100_000;
 
     private final ClusterApi api;
     private final Sql sql;
@@ -41,6 +43,7 @@ final class LevelCopier implements AutoCloseable {
     private final Staging staging;
     private final Corrected wanted;
     private final long firstS;
+    private final long sinceS;
 
     private long untilS;
     private boolean overtaken;
@@ -70,7 +73,8 @@ final class LevelCopier implements AutoCloseable {
                 ? Long.MIN_VALUE
                 : Window.containing(sizeS, firstKept.getEpochSecond() - 1).endS();
         schema.requireOwned();
-        begin(Math.max(firstS, new LevelHistory(history, cluster.settings()).sinceS()));
+        sinceS = Math.max(firstS, new LevelHistory(history, cluster.settings()).sinceS());
+        begin();
         String[] feed = sql.query(
                         "SELECT concat_ws(' ', extract(epoch FROM until)::bigint, position, restatements) FROM level_feed WHERE window_s = ?",
                         sizeS)
@@ -81,17 +85,19 @@ final class LevelCopier implements AutoCloseable {
         stored = new Corrected(Long.parseLong(feed[1]), Long.parseLong(feed[2]));
     }
 
-    /** With no correction, so that the first one finds the backfills from before that time. */
-    private void begin(long sinceS) {
+    /** With no correction, so that the first one finds the backfills from before the first window. What the cluster no longer has stays. */
+    private void begin() {
+        Instant keptFrom = keptFromS() == Long.MIN_VALUE ? null : Instant.ofEpochSecond(keptFromS());
         int begun = sql.update("""
                 INSERT INTO level_feed VALUES (?, ?, ?, 0, 0) ON CONFLICT (window_s) DO UPDATE
-                SET source = excluded.source, until = excluded.until, position = 0, restatements = 0
-                WHERE level_feed.source <> excluded.source""", sizeS, source, Instant.ofEpochSecond(sinceS));
+                SET source = excluded.source, position = 0, restatements = 0,
+                    until = greatest(excluded.until, least(level_feed.until, coalesce(?::timestamptz, '-infinity')))
+                WHERE level_feed.source <> excluded.source""", sizeS, source, Instant.ofEpochSecond(sinceS), keptFrom);
         if (begun > 0) {
             sql.update(
                     "DELETE FROM levels WHERE window_s = ? AND window_start >= coalesce(?::timestamptz, '-infinity')",
                     sizeS,
-                    keptFromS() == Long.MIN_VALUE ? null : Instant.ofEpochSecond(keptFromS()));
+                    keptFrom);
         }
     }
 
@@ -128,7 +134,7 @@ final class LevelCopier implements AutoCloseable {
                 .newest()
                 .heads()
                 .filter(head -> head.number() > stored.restatements())
-                .forEach(head -> changed.accept(head.tenant(), head.fromS()));
+                .forEach(head -> changed.accept(head.tenant(), Math.max(head.fromS(), firstStoredS())));
         correction = fetch(
                 fromS[0],
                 untilS,
@@ -137,8 +143,20 @@ final class LevelCopier implements AutoCloseable {
                         : tenants.stream().map(Objects::requireNonNull).collect(Collectors.toSet()));
     }
 
+    /** A restatement that makes no adjustment changes no level before this. */
+    private long firstStoredS() {
+        String first = sql.query(
+                        "SELECT extract(epoch FROM least(min(window_start), ?))::bigint FROM levels WHERE window_s = ?",
+                        Instant.ofEpochSecond(sinceS),
+                        sizeS)
+                .get(0);
+        sql.commit();
+        return Long.parseLong(first);
+    }
+
     private Replacement fetch(long fromS, long toS, @Nullable Set<String> tenants) {
-        WindowRun kept = new WindowRun(sizeS, Math.min(toS, Math.max(fromS, keptFromS())), toS);
+        long earliestS = Math.max(keptFromS(), sinceS - MOST_WINDOWS_BEFORE_HISTORY * sizeS);
+        WindowRun kept = new WindowRun(sizeS, Math.min(toS, Math.max(fromS, earliestS)), toS);
         return new Replacement(fromS, kept, tenants, WindowLevels.fetch(api, kept, tenants, wanted, false));
     }
 

@@ -1,6 +1,7 @@
 package dev.switchyard.core.control;
 
 import dev.switchyard.core.control.JobVersion.Stage;
+import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.worker.Build;
@@ -98,6 +99,13 @@ final class VersionRules {
     }
 
     private void noteLevels(String version, Build build, List<String> meters) {
+        state.timeline.routing().levelsOf(version).stream()
+                .filter(meter -> !meters.contains(meter))
+                .forEach(meter -> state.note(
+                        actor,
+                        "levels_end",
+                        meter + " ends in " + version + "'s windows, since build " + build.id() + " does not define it",
+                        null));
         // Until a restore opens the cluster, no earlier build can have missed an event.
         long fromS = state.timeline.routing().neverOpened() ? 0 : state.timeS();
         state.timeline = state.timeline.withLevels(new LevelMeters(version, build.id(), fromS, meters), state.settings);
@@ -181,11 +189,19 @@ final class VersionRules {
             if (version == null || !(version.build().id().equals(id) || isOnlyBuild)) {
                 throw Refusal.because("a patch has replaced " + id + "; run it again");
             }
+            // Control learns a build's levels as it loads.
+            Refusal.unless(version.stage() != Stage.LOADING, name + " is still loading; wait for its deploy to return");
             String jar = version.build().jarSha256();
             Refusal.unless(jar == null || state.hasJar(jar), "the cluster no longer has the jar of " + id);
             state.config = state.config.withKept(id, version.build());
         }
-        return Outcome.done(id + " is kept", Map.of("version", name, "build", id));
+        long levelsEpoch = state.timeline.routing().epochs().stream()
+                .filter(epoch ->
+                        epoch.levels() != null && epoch.levels().build().equals(id))
+                .mapToLong(Epoch::number)
+                .max()
+                .orElse(0);
+        return Outcome.done(id + " is kept", Map.of("version", name, "build", id, "levels_epoch", levelsEpoch));
     }
 
     /** Release 0.3 left no other trace of a patch than this line, which a refused one has too. */

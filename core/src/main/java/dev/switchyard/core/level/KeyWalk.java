@@ -29,7 +29,8 @@ final class KeyWalk {
     private long checkpointNanos;
     private int passed;
     private long nowNanos;
-    private @Nullable Step opening;
+    /** For each boundary, the largest windows' level there. */
+    private final @Nullable Step[] held;
 
     KeyWalk(LevelSpan span, Step.Totals totals, Biller biller) {
         this.totals = totals;
@@ -37,6 +38,7 @@ final class KeyWalk {
         sizesS = span.sizesS();
         boundariesS = span.boundariesS();
         billedSizes = Arrays.stream(boundariesS).mapToInt(span::sizeAt).toArray();
+        held = new Step[boundariesS.length];
         levels = new Step[sizesS.size()];
         endsNanos = new long[levels.length];
     }
@@ -64,11 +66,14 @@ final class KeyWalk {
         }
     }
 
-    /** Gives the level that held at the span's {@linkplain LevelSpan#openingS opening}, if any did. */
-    @Nullable
-    Step end() {
+    void end() {
         moveTo(Long.MAX_VALUE);
-        return opening;
+    }
+
+    /** After the end: the level that held at the span's opening or closing, if any did. */
+    @Nullable
+    Step heldAt(long timeS) {
+        return held[Arrays.binarySearch(boundariesS, timeS)];
     }
 
     private @Nullable Step winner(List<Step> steps, int size) {
@@ -95,7 +100,7 @@ final class KeyWalk {
     private void moveTo(long timeNanos) {
         for (; passed < boundariesS.length && LevelSpan.nanos(boundariesS[passed]) <= timeNanos; passed++) {
             billUntil(LevelSpan.nanos(boundariesS[passed]));
-            opening = passed == 0 ? stillHolding(levels.length - 1) : opening;
+            held[passed] = stillHolding(levels.length - 1);
             for (int size = levels.length - 2; size >= 0; size--) {
                 if (boundariesS[passed] % sizesS.get(size + 1) == 0) {
                     set(size, stillHolding(size + 1), nowNanos);

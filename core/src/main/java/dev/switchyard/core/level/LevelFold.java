@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Makes level times seconds of sorted {@link Steps}. It holds one key at a time, so a tenant may have any number. */
 public final class LevelFold {
@@ -26,11 +25,16 @@ public final class LevelFold {
         /** {@link LevelTotals}, of which several may be for one row. */
         void bill(boolean adjusted, int cell, Bytes block);
 
-        /** More of a bucket's levels at the span's {@linkplain LevelSpan#openingS opening}. Buckets come in order. */
-        void carry(int bucket, Bytes block);
-
         /** How many keys a tenant had, at the checkpoint or since. */
         void count(String tenant, long keys);
+    }
+
+    /** Takes the levels that hold at the span's {@linkplain LevelSpan#openingS opening} or closing, for a checkpoint. */
+    public interface Carrier {
+        long atS();
+
+        /** Buckets come in order, and a block is good only during the call. */
+        void carry(int bucket, Bytes block);
     }
 
     private final LevelSpan span;
@@ -41,7 +45,7 @@ public final class LevelFold {
     private final Side adjusted;
     private final List<Step> atOneTime = new ArrayList<>();
     private final Encoder name = new Encoder();
-    private final Encoder carried = new Encoder();
+    private final Map<Carrier, Encoder> carried = new LinkedHashMap<>();
     private int bucket;
     private Bytes tenant = Bytes.EMPTY;
     private long keys;
@@ -98,7 +102,8 @@ public final class LevelFold {
     }
 
     /** @param checkpointS by bucket, the time of the checkpoint among the steps */
-    public void run(Steps steps, IntToLongFunction checkpointS) {
+    public void run(Steps steps, IntToLongFunction checkpointS, List<? extends Carrier> carriers) {
+        carriers.forEach(carrier -> carried.put(carrier, new Encoder()));
         steps.sorted().forEach(page -> {
             long checkpointNanos = LevelSpan.nanos(checkpointS.applyAsLong(page.bucket()));
             for (RowReader row = new RowReader(page.rows()); row.next(); ) {
@@ -163,7 +168,9 @@ public final class LevelFold {
         atOneTime.clear();
         if (ended.includes(Extent.KEY)) {
             keys++;
-            carry(plain.walk.end(), adjusted.walk.end());
+            plain.walk.end();
+            adjusted.walk.end();
+            carried.forEach((carrier, block) -> carry(carrier, block, ended.includes(Extent.BUCKET)));
         }
         if (ended.includes(Extent.METER)
                 || (plain.byDimensions.size() + adjusted.byDimensions.size()) * cells > MOST_CELLS) {
@@ -174,21 +181,23 @@ public final class LevelFold {
             receiver.count(text(tenant), keys);
             keys = 0;
         }
-        if (carried.size() > (ended.includes(Extent.BUCKET) ? 0 : BLOCK_BYTES)) {
-            receiver.carry(bucket, carried.bytes());
-            carried.truncate(0);
-        }
     }
 
-    private void carry(@Nullable Step inPlain, @Nullable Step inAdjusted) {
-        long openingNanos = LevelSpan.nanos(span.openingS());
+    private void carry(Carrier carrier, Encoder block, boolean lastOfBucket) {
+        Step inPlain = plain.walk.heldAt(carrier.atS());
+        Step inAdjusted = adjusted.walk.heldAt(carrier.atS());
+        long atNanos = LevelSpan.nanos(carrier.atS());
         boolean same = Objects.equals(inPlain, inAdjusted);
         if (inPlain != null) {
-            inPlain.carriedTo(openingNanos, same ? Step.Totals.BOTH : Step.Totals.PLAIN)
-                    .write(tenant, 0, name, carried);
+            inPlain.carriedTo(atNanos, same ? Step.Totals.BOTH : Step.Totals.PLAIN)
+                    .write(tenant, 0, name, block);
         }
         if (inAdjusted != null && !same) {
-            inAdjusted.carriedTo(openingNanos, Step.Totals.ADJUSTED).write(tenant, 0, name, carried);
+            inAdjusted.carriedTo(atNanos, Step.Totals.ADJUSTED).write(tenant, 0, name, block);
+        }
+        if (block.size() > (lastOfBucket ? 0 : BLOCK_BYTES)) {
+            carrier.carry(bucket, block.bytes());
+            block.truncate(0);
         }
     }
 

@@ -58,6 +58,12 @@ public final class LevelHistory {
         return Math.max(settings.latenessS(), settings.graceS()) + 1;
     }
 
+    /** Then a backfill can set one at any earlier time. */
+    public boolean areDefinedFromFounding() {
+        return eras.get(0).routing().epochs().stream()
+                .anyMatch(epoch -> epoch.levels() != null && epoch.levels().fromS() == 0);
+    }
+
     /** The start of the first of the largest windows that can hold a level. */
     public long sinceS() {
         long firstWindowS = (eras.size() == 1 ? history.foundedS() : eras.get(0).foundedS()) - sealDelayS(settings);

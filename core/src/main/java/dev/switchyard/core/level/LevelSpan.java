@@ -33,6 +33,13 @@ public record LevelSpan(List<WindowRun> runs, List<Long> sizesS) {
         return Window.containing(largestS(), fromS()).startS();
     }
 
+    /** The latest time for a checkpoint that it can leave: where the last of the largest windows that it reads ends. */
+    public long closingS() {
+        return runs.get(runs.size() - 1).sizeS() == largestS()
+                ? toS()
+                : Window.containing(largestS(), toS() - 1).startS();
+    }
+
     /** Before any event's time, so that no level holds there. */
     public long earliestS() {
         return Window.containing(largestS(), Long.MIN_VALUE / EventFormat.NANOS_PER_SECOND - 1)

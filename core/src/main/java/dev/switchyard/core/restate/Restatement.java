@@ -123,6 +123,11 @@ public record Restatement(RestateHost node, String version, Build build) {
         if (!kept.succeeded()) {
             throw Obstacle.refused(kept.message());
         }
+        // A ledger that lacks this epoch would take the head for one that ends every level.
+        long levelsEpoch = kept.reply().path("levels_epoch").asLong();
+        if (levelsEpoch > 0 && node.cut().epoch() < levelsEpoch) {
+            throw Obstacle.refused("the ledger has yet to hear of " + build.id() + "; run it again");
+        }
     }
 
     /** The ledger enforces it. This only gives the cause. */

@@ -3,6 +3,7 @@ package dev.switchyard.core.revision;
 import dev.switchyard.protocol.WindowRun;
 import java.time.Instant;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param lacksCorrectionsAfter if some of the windows are from a cluster that was lost: when its backup was taken. Nothing can
  *     tell whether it corrected them later, so that is said, and is no flaw.
  * @param restatements only in a cluster with levels: how many it had made. A reader of those must see no later one.
+ * @param levelsInDoubt why the levels that the windows begin with may be wrong. Nothing would ever end that as a flaw, so it is only said.
  */
 public record InvoiceStanding(
         long position,
@@ -22,28 +24,43 @@ public record InvoiceStanding(
         @Nullable String awaited,
         List<String> flaws,
         @Nullable Instant lacksCorrectionsAfter,
-        @Nullable Long restatements) {
+        @Nullable Long restatements,
+        @Nullable String levelsInDoubt) {
 
     public static final String BACKFILLS =
             "some backfilled events are not adjustments yet, and status shows if a job is stuck on one";
 
     /** Of windows that no lost cluster had. */
     public InvoiceStanding(long position, boolean sealed, @Nullable String awaited, List<String> flaws) {
-        this(position, sealed, awaited, flaws, null, null);
+        this(position, sealed, awaited, flaws, null, null, null);
     }
 
     public InvoiceStanding lackingCorrectionsAfter(@Nullable Instant backedUp) {
-        return new InvoiceStanding(position, sealed, awaited, flaws, backedUp, restatements);
+        return new InvoiceStanding(position, sealed, awaited, flaws, backedUp, restatements, levelsInDoubt);
     }
 
     public InvoiceStanding awaitingBackfills() {
-        return new InvoiceStanding(position, sealed, BACKFILLS, flaws, lacksCorrectionsAfter, restatements);
+        return new InvoiceStanding(
+                position, sealed, BACKFILLS, flaws, lacksCorrectionsAfter, restatements, levelsInDoubt);
     }
 
     /** @param earlier of the windows before, whose corrections reach into these through the levels */
     public InvoiceStanding withLevels(InvoiceStanding earlier, long restated) {
+        String doubt = Stream.concat(
+                        earlier.flaws.stream(),
+                        Stream.ofNullable(earlier.lacksCorrectionsAfter)
+                                .map(backedUp -> "a cluster was lost after its backup of " + backedUp))
+                .map(cause -> "a level that has had no event since may be wrong, because " + cause)
+                .findFirst()
+                .orElse(null);
         return new InvoiceStanding(
-                position, sealed, awaited != null ? awaited : earlier.awaited, flaws, lacksCorrectionsAfter, restated);
+                position,
+                sealed,
+                awaited != null ? awaited : earlier.awaited,
+                flaws,
+                lacksCorrectionsAfter,
+                restated,
+                doubt);
     }
 
     public static String describeLoss(Instant backedUp) {

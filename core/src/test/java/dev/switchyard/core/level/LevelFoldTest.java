@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,8 @@ class LevelFoldTest {
     private final List<Speaker> speakers = new ArrayList<>();
     private long checkpointS = -1000;
     private Bytes checkpoint = Bytes.EMPTY;
+    private ToLongFunction<LevelSpan> carryTime = LevelSpan::openingS;
+    private long carriedToS;
     private Bytes carried = Bytes.EMPTY;
     private Map<String, String> plain = Map.of();
 
@@ -101,7 +104,7 @@ class LevelFoldTest {
         changes.add(new Change(100, 254, row("a", 0, "eu", "5", NEVER, true)));
         changes.add(new Change(100, 301, row("a", 100, "eu", null, NEVER, true)));
         bill(200, 300);
-        startFromCarried(200);
+        startFromCarried();
         assertThat(bill(200, 300)).isEqualTo(Map.of("eu", "700"));
         assertThat(plain).isEmpty();
     }
@@ -135,13 +138,14 @@ class LevelFoldTest {
             assertThat(bill(fromS, toS).getOrDefault("eu", "0"))
                     .as("%d to %d", fromS, toS)
                     .isEqualTo("" + right);
-            startFromCarried(fromS / 100 * 100L);
+            startFromCarried();
+            carryTime = random.nextBoolean() ? LevelSpan::openingS : LevelSpan::closingS;
         }
     }
 
-    private void startFromCarried(long openingS) {
+    private void startFromCarried() {
         checkpoint = carried;
-        checkpointS = openingS;
+        checkpointS = carriedToS;
     }
 
     private void speak(long fromS, long untilS, String... meters) {
@@ -170,31 +174,35 @@ class LevelFoldTest {
     /** The adjusted values, by region. */
     private Map<String, String> bill(long fromS, long toS) {
         Map<Boolean, Encoder> billed = Map.of(false, new Encoder(), true, new Encoder());
-        Encoder opening = new Encoder();
+        Encoder held = new Encoder();
+        LevelSpan span = new LevelSpan(WindowRun.tiles(fromS, toS, SIZES_S), SIZES_S);
+        carriedToS = carryTime.applyAsLong(span);
+        LevelFold.Carrier carrier = new LevelFold.Carrier() {
+            @Override
+            public long atS() {
+                return carriedToS;
+            }
+
+            @Override
+            public void carry(int bucket, Bytes block) {
+                held.putRaw(block);
+            }
+        };
         try (Steps steps = new Steps(new RowSorter(new HeapFiles()), SIZES_S)) {
             steps.addCheckpoint(Partitioner.bucket("acme"), checkpoint);
             changes.forEach(each -> steps.add(each.row, each.sizeS, each.position, bucket -> checkpointS));
-            new LevelFold(
-                            new LevelSpan(WindowRun.tiles(fromS, toS, SIZES_S), SIZES_S),
-                            1,
-                            speakers,
-                            new LevelFold.Receiver() {
-                                @Override
-                                public void bill(boolean adjusted, int cell, Bytes block) {
-                                    billed.get(adjusted).putRaw(block);
-                                }
+            new LevelFold(span, 1, speakers, new LevelFold.Receiver() {
+                        @Override
+                        public void bill(boolean adjusted, int cell, Bytes block) {
+                            billed.get(adjusted).putRaw(block);
+                        }
 
-                                @Override
-                                public void carry(int bucket, Bytes block) {
-                                    opening.putRaw(block);
-                                }
-
-                                @Override
-                                public void count(String tenant, long keys) {}
-                            })
-                    .run(steps, bucket -> checkpointS);
+                        @Override
+                        public void count(String tenant, long keys) {}
+                    })
+                    .run(steps, bucket -> checkpointS, List.of(carrier));
         }
-        carried = opening.bytes();
+        carried = held.bytes();
         plain = byRegion(billed.get(false));
         return byRegion(billed.get(true));
     }

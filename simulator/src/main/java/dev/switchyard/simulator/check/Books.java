@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -51,6 +52,7 @@ public final class Books {
     final Recipes recipes;
     final @Nullable Backup restoredFrom;
     final Predicate<Window> isIncomplete;
+    final BiPredicate<String, Window> hasFlaw;
 
     private final AcceptedEvents events;
     private final Map<String, List<Backfill>> backfills = new HashMap<>();
@@ -58,14 +60,19 @@ public final class Books {
     /** As they sealed, which {@link FinalIsExact} has checked. */
     private final Map<Window, Map<Series, Sum>> sealedRows = new HashMap<>();
 
-    /** @param isIncomplete whether the cluster says so of a window */
+    /**
+     * @param isIncomplete whether the cluster says so of a window
+     * @param hasFlaw whether it says that a tenant's corrections there were given up or lost
+     */
     Books(
             Settings settings,
             AcceptedEvents events,
             Recipes recipes,
             Restatements restatements,
             @Nullable Backup restoredFrom,
-            Predicate<Window> isIncomplete) {
+            Predicate<Window> isIncomplete,
+            BiPredicate<String, Window> hasFlaw) {
+        this.hasFlaw = hasFlaw;
         this.settings = settings;
         this.events = events;
         this.recipes = recipes;

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An invoice's levels equal a plain integral, from the first event on and with no checkpoint. Where the rules leave a
- * choice of events or builds, a key is in doubt until its next event, and an invoice that has such a key goes unchecked.
+ * choice of events or builds, or the cluster names a flaw, a key is in doubt until its next event, and an invoice that has such a key goes unchecked.
  */
 final class LevelsAreIntegrals {
     /** This far from every event, the clocks have jumped over a window, and it is like the one before. */
@@ -136,7 +136,8 @@ final class LevelsAreIntegrals {
             running.clear();
             return;
         }
-        UnaryOperator<Change> known = change -> defined.contains(false) ? change.inDoubt() : change;
+        boolean flawed = right.books().hasFlaw.test(right.tenant(), window);
+        UnaryOperator<Change> known = change -> defined.contains(false) || flawed ? change.inDoubt() : change;
         running.replaceAll((key, level) -> known.apply(level));
         right.inPeriod(window).rows().entrySet().stream()
                 .filter(row -> row.getKey().aggregate() == Aggregate.LEVEL

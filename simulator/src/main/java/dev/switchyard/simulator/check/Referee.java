@@ -17,6 +17,7 @@ import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.ledger.reply.WindowView;
+import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.core.timeline.Advance;
@@ -29,6 +30,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.simulator.node.LedgerReplica;
 import dev.switchyard.simulator.node.MemorySealedStore;
 import dev.switchyard.simulator.world.World;
@@ -91,7 +93,11 @@ public final class Referee {
                 new Recipes(decisions),
                 new Restatements(world, settings),
                 restoredFrom,
-                window -> ledger.reads().window(window, "").origin() == Origin.INCOMPLETE);
+                window -> ledger.reads().window(window, "").origin() == Origin.INCOMPLETE,
+                (tenant, window) -> !ledger.reads()
+                        .invoiceStanding(new InvoiceStanding.Query(tenant, List.of(WindowRun.of(window))))
+                        .flaws()
+                        .isEmpty());
         invoices = new InvoicesAreExact(books);
         adjustments = new AdjustmentsAreExact(settings, events, decisions, books.restatements, ledger);
         exact = new FinalIsExact(settings, events, decisions);

@@ -1,5 +1,6 @@
 package dev.switchyard.core.ledger.reply;
 
+import dev.switchyard.core.rows.LevelChange;
 import dev.switchyard.core.rows.RowKey;
 import dev.switchyard.core.rows.RowState;
 import dev.switchyard.core.rows.RowTable;
@@ -235,7 +236,11 @@ public final class Differences {
     private static @Nullable String detail(RowKey key, RowState owner, RowState other) {
         List<String> parts = new ArrayList<>();
         if (key.aggregate() != Aggregate.SUM) {
-            parts.add(key.aggregate() + (key.member() == null ? "" : " " + key.member()));
+            String member = key.member();
+            parts.add(key.aggregate()
+                    + (member == null
+                            ? ""
+                            : " " + (key.aggregate() == Aggregate.LEVEL ? LevelChange.describe(member) : member)));
         }
         key.dimensions().forEach((name, value) -> parts.add(name + "=" + value));
         if (owner.withoutValue() != other.withoutValue()) {

@@ -46,6 +46,16 @@ class EndingLevelsTest {
         rig.done(plan("vcpus"));
     }
 
+    @Test
+    void aRestatementLearnsWhichEpochTheLedgerMustHave() {
+        String build = rig.state.config().builds().get("v2").id();
+        assertThat(rig.done(new Command.KeepBuild("v2", build))
+                        .reply()
+                        .get("levels_epoch")
+                        .asLong())
+                .isEqualTo(2);
+    }
+
     private static Command.RampStart plan(String... expected) {
         return new Command.RampStart(
                 "v1", List.of(100.0), 60L, Command.By.BUCKETS, false, 0, List.of(expected), List.of(), List.of());

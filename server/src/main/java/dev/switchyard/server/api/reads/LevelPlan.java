@@ -117,13 +117,28 @@ final class LevelPlan {
                 .orElse(span.openingS());
     }
 
-    /** Those that the read should leave at the span's opening, by bucket. */
-    List<LevelCheckpoints.Scope> dueCheckpoints(long sinceS) {
-        return LevelQuery.bucketsOf(rows).stream()
-                .filter(bucket -> Math.max(sinceS, checkpointS(bucket)) + LEAST_WINDOWS_APART * span.largestS()
-                        <= span.openingS())
+    /**
+     * For the buckets in which one at that time would be worth its writing.
+     *
+     * @param sealedUntilS all the windows before this have sealed
+     */
+    NewCheckpoints toLeave(long atS, long sealedUntilS, LevelQuery.Answer answer) {
+        List<LevelCheckpoints.Scope> due = LevelQuery.bucketsOf(rows).stream()
+                .filter(bucket -> atS <= sealedUntilS
+                        && atS
+                                        - Math.max(
+                                                answer.sinceS(),
+                                                atS > span.openingS() ? span.openingS() : checkpointS(bucket))
+                                >= LEAST_WINDOWS_APART * span.largestS())
                 .mapToObj(bucket -> new LevelCheckpoints.Scope(bucket, rows.tenant()))
+                .filter(scope -> !isStored(scope, atS, answer.corrected()))
                 .toList();
+        return new NewCheckpoints(node.checkpoints(), atS, answer.corrected(), due);
+    }
+
+    private boolean isStored(LevelCheckpoints.Scope scope, long atS, Corrected corrected) {
+        LevelCheckpoints.Stored latest = node.checkpoints().find(scope, atS, Long.MAX_VALUE);
+        return latest != null && latest.atS() == atS && latest.corrected().equals(corrected);
     }
 
     boolean hasIncomplete() {

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /**
  * Adds levels' values to one try at a reply. It takes their changes from the rows that the reply reads anyway, fetches
@@ -123,24 +124,27 @@ final class LevelRead implements AutoCloseable {
                 .thenRun(() -> earlier.forEach(window -> requireReady(window, sealed)))
                 .thenCompose(done ->
                         LevelPlan.inTurn(plan.adjusted(), each -> adjust(each.getKey(), each.getValue(), answer, plan)))
-                .thenRunAsync(
-                        () -> {
-                            boolean lasts = earlier.stream()
-                                    .allMatch(window -> isSealed(window)
-                                            || window.rows().window().startS() >= span.openingS());
-                            try (LevelResults results = new LevelResults(
-                                    node,
-                                    wanted,
-                                    totals,
-                                    span.openingS(),
-                                    answer.corrected(),
-                                    lasts ? plan.dueCheckpoints(answer.sinceS()) : List.of())) {
-                                new LevelFold(span, wanted.cells(), answer.speakers(), results)
-                                        .run(steps, plan::checkpointS);
-                                results.finish();
-                            }
-                        },
-                        threads);
+                .thenApply(done -> earlier.stream()
+                        .filter(window -> !isSealed(window))
+                        .mapToLong(window -> window.rows().window().startS())
+                        .reduce(sealed ? span.toS() : span.fromS(), Math::min))
+                .thenAcceptAsync(sealedUntilS -> foldSteps(plan, answer, totals, sealedUntilS), threads);
+    }
+
+    private void foldSteps(LevelPlan plan, LevelQuery.Answer answer, RowSorter totals, long sealedUntilS) {
+        try (NewCheckpoints opening = plan.toLeave(span.openingS(), sealedUntilS, answer);
+                NewCheckpoints closing = plan.toLeave(
+                        span.closingS(), span.closingS() > span.openingS() ? sealedUntilS : Long.MIN_VALUE, answer)) {
+            new LevelFold(span, wanted.cells(), answer.speakers(), new LevelResults(wanted, totals, node.account()))
+                    .run(
+                            steps,
+                            plan::checkpointS,
+                            Stream.of(opening, closing)
+                                    .filter(NewCheckpoints::anyDue)
+                                    .toList());
+            opening.finish();
+            closing.finish();
+        }
     }
 
     private CompletableFuture<List<WindowRead>> read(LevelQuery.Part part, LevelQuery.Answer answer, LevelPlan plan) {

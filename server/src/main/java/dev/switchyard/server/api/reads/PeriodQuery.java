@@ -56,7 +56,8 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
             Instant to,
             @Nullable Instant through,
             @Nullable Instant asOf,
-            @Nullable Instant lacksCorrectionsAfter) {}
+            @Nullable Instant lacksCorrectionsAfter,
+            @Nullable String levelsInDoubt) {}
 
     @Override
     public List<WindowRun> runs() {
@@ -104,7 +105,7 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
         Instant to = Instant.ofEpochSecond(asked.toS);
         if (pending.isPresent()) {
             return json.parts(
-                    json.object(new Head(overall.status(), false, from, to, null, null, null), Source.empty()));
+                    json.object(new Head(overall.status(), false, from, to, null, null, null, null), Source.empty()));
         }
         Instant through = runs.isEmpty()
                 ? from
@@ -119,7 +120,8 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
                 to,
                 through,
                 asOf(windows),
-                totals.standing().lacksCorrectionsAfter());
+                totals.standing().lacksCorrectionsAfter(),
+                totals.standing().levelsInDoubt());
         return json.parts(json.object(head, totals.fields(json, new PageCursor(sorted.pages()))));
     }
 

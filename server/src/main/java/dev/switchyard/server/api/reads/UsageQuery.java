@@ -18,7 +18,10 @@ import org.jspecify.annotations.Nullable;
 record UsageQuery(WindowRun run, Selection rows, boolean incompleteWanted, UsageTotals totals)
         implements RowReads.Query {
     private record Head(
-            String status, boolean sealed, @Nullable Instant lacksCorrectionsAfter) {}
+            String status,
+            boolean sealed,
+            @Nullable Instant lacksCorrectionsAfter,
+            @Nullable String levelsInDoubt) {}
 
     @Override
     public List<WindowRun> runs() {
@@ -54,8 +57,11 @@ record UsageQuery(WindowRun run, Selection rows, boolean incompleteWanted, Usage
         if (!overall.status().equals(UsageTotals.PENDING)) {
             fields = fields.then(() -> totals.fields(json, groups));
         }
-        Head head =
-                new Head(overall.status(), overall.sealed(), totals.standing().lacksCorrectionsAfter());
+        Head head = new Head(
+                overall.status(),
+                overall.sealed(),
+                totals.standing().lacksCorrectionsAfter(),
+                totals.standing().levelsInDoubt());
         return json.parts(json.object(head, fields));
     }
 }

@@ -1,0 +1,75 @@
+package dev.switchyard.core.level;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.backup.Era;
+import dev.switchyard.core.backup.History;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.timeline.LevelMeters;
+import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class LevelHistoryTest {
+    private static final Settings SETTINGS = Settings.of(List.of(60L, 3600L), 900, 300, 2, 3);
+    private static final long HOUR_S = 3600;
+    private static final long FOUNDED_S = 400_000 * HOUR_S;
+    private static final long PATCHED_S = FOUNDED_S + 10 * HOUR_S + 125;
+    private static final long NOW_S = FOUNDED_S + 100_000 * HOUR_S;
+
+    private Timeline timeline = Timeline.founding("v1", false);
+
+    LevelHistoryTest() {
+        patch("v1-b1", PATCHED_S, "vcpus");
+    }
+
+    @Test
+    void retentionDropsOnlyTheHoursBeforeTheFirstLevel() {
+        assertThat(history().firstKept(hour(4))).isEqualTo(hour(4));
+        assertThat(history().firstKept(hour(5000))).isEqualTo(hour(10));
+    }
+
+    @Test
+    void retentionDropsMinutesAnHourAtATime() {
+        assertThat(history().firstKept(new Window(60, hour(50).startS() + 1800)))
+                .isEqualTo(new Window(60, hour(50).startS()));
+    }
+
+    @Test
+    void aPatchDefinesOrDropsALevelFromItsOwnSecond() {
+        long droppedS = hour(90_000).startS() + 7;
+        patch("v1-b2", droppedS);
+        LevelQuery query = new LevelQuery(
+                Selection.of("acme"),
+                List.of(LevelQuery.Part.of(new WindowRun(HOUR_S, 0, NOW_S))),
+                new Corrected(0, 0),
+                Map.of());
+
+        List<Speaker> speakers = history()
+                .answer(query, new AdjustmentView(null, 0), Window::startS)
+                .speakers();
+
+        assertThat(speakers)
+                .filteredOn(speaker -> speaker.meters().contains("vcpus"))
+                .extracting(speaker -> List.of(speaker.fromS(), speaker.untilS()))
+                .containsExactly(List.of(PATCHED_S, droppedS));
+    }
+
+    private void patch(String build, long atS, String... meters) {
+        timeline = timeline.withTick(atS).withLevels(new LevelMeters("v1", build, atS, List.of(meters)), SETTINGS);
+    }
+
+    private LevelHistory history() {
+        Era era = new Era(NOW_S, timeline.routing(), Map.of("v1", NOW_S), Long.MIN_VALUE);
+        return new LevelHistory(new History(List.of(era), 0, Map.of(), 0, FOUNDED_S), SETTINGS);
+    }
+
+    private static Window hour(long sinceFounding) {
+        return new Window(HOUR_S, FOUNDED_S + sinceFounding * HOUR_S);
+    }
+}
