@@ -16,6 +16,7 @@ import dev.switchyard.simulator.world.Replica;
 import dev.switchyard.simulator.world.Weather;
 import dev.switchyard.simulator.world.World;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -30,8 +31,7 @@ class ConfirmedBackfillTest {
     private final Simulation simulation = new Simulation(world, settings, new Retention(600, Map.of()), 3);
     private final Cluster cluster = simulation.cluster;
 
-    @Test
-    void sealedUsageWaitsForABackfillInALogThatTheLedgerHasNotHeardOf() {
+    private void splitUnknownToTheLedger() {
         world.runFor(10_000);
         Node late = cluster.nodeOn(cluster.ledgerLog(GroupId.LEDGER).leader().machine);
         late.feedDelayMs = 600_000;
@@ -42,6 +42,31 @@ class ConfirmedBackfillTest {
             world.runFor(10_000);
         }
         leadElsewhere(1, late);
+    }
+
+    @Test
+    void aRestatementKeepsABackfillOfALogThatTheLedgerHasNotHeardOf() {
+        splitUnknownToTheLedger();
+        backfillIntoTheNewLog();
+        long recorded = simulation.referee.ledger().reads().adjustments().newest();
+
+        List<ApiCall.Reply> replies = new ArrayList<>();
+        simulation.client.call(
+                ApiCall.to("/v1/restate")
+                        .between(LONG_AGO_S, LONG_AGO_S + 2)
+                        .with("with", "v1")
+                        .with("log_time", Instant.ofEpochSecond(world.realMs() / 1000 - 1)),
+                replies::add);
+        world.runFor(10_000);
+
+        assertThat(simulation.referee.ledger().reads().logs()).isOne();
+        assertThat(replies).singleElement().matches(ApiCall.Reply::isOk);
+        assertThat(simulation.referee.ledger().reads().adjustments().newest()).isEqualTo(recorded);
+    }
+
+    @Test
+    void sealedUsageWaitsForABackfillInALogThatTheLedgerHasNotHeardOf() {
+        splitUnknownToTheLedger();
         cluster.nodes.forEach(node -> node.deadWorkers.add("v1"));
 
         String tenant = backfillIntoTheNewLog();

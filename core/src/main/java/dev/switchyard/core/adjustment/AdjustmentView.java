@@ -27,6 +27,16 @@ public record AdjustmentView(SortedStore store, long newest) {
         return BackfillCursor.decode(store.get(AdjustmentKeys.cursor(partition)));
     }
 
+    /** Whether this log or a later one has a cursor. Likewise only for the ledger's thread. */
+    public boolean hasCursorFrom(int partition) {
+        boolean[] found = {false};
+        store.scan(AdjustmentKeys.cursor(partition), AdjustmentKeys.cursor(Integer.MAX_VALUE), cursor -> {
+            found[0] = true;
+            return false;
+        });
+        return found[0];
+    }
+
     /** A null tenant means all. The page may hold fewer than the limit, and is empty only if there are no more. */
     public Page page(long afterPosition, @Nullable String tenant, int limit) {
         List<Adjustment> found = new ArrayList<>();

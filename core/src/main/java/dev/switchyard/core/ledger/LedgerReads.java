@@ -241,9 +241,15 @@ public final class LedgerReads {
 
     public Cut corrections() {
         AdjustmentView view = adjustments();
+        // A new log's backfills can be here before its split is. A recount that passed over that log would take them
+        // back.
+        int logs = logs();
+        while (view.hasCursorFrom(logs)) {
+            logs *= 2;
+        }
         return new Cut(
                 view.newest(),
-                IntStream.range(0, logs()).mapToObj(view::cursor).toList(),
+                IntStream.range(0, logs).mapToObj(view::cursor).toList(),
                 heads(),
                 revisions.unfinished(),
                 dueOrders(),
