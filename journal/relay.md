@@ -1,5 +1,7 @@
 # Fan-out: a subset of gateways, or a relay step
 
+[The grid](grid.md) has since replaced these relays.
+
 ## The problem
 
 A request of mixed tenants touches partitions everywhere. A router's rounds are at most 100 ms apart, so a gateway in a

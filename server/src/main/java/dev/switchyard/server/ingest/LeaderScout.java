@@ -27,8 +27,8 @@ import java.util.stream.Stream;
 
 /** Tells clients and other nodes where groups are, and who this node's replicas believe to lead them. */
 final class LeaderScout {
-    /** In a larger cluster, senders go through the {@link Grid}. See {@code journal/grid.md}. */
-    private static final int MOST_DIRECT_NODES = Integer.getInteger("switchyard.mostDirectNodes", 128);
+    /** With more, direct rounds would be 100 ms apart, so senders use the {@link Grid}. See {@code journal/real-network.md}. */
+    private static final int MOST_DIRECT_NODES = Integer.getInteger("switchyard.mostDirectNodes", 46);
 
     private final NodeConfig config;
     private final ClusterLink link;

@@ -20,8 +20,9 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+/** The grid is on, so that real relays carry what the logs turn away too. */
 @Tag("long")
-class LargeTenantTest {
+class WiderSpreadTest {
     private static final int LOGS = 6;
     private static final int IDS = 100;
     private static final Settings SETTINGS = Settings.of(List.of(2L), 12, 1, 1, LOGS);
@@ -34,7 +35,7 @@ class LargeTenantTest {
             throws IOException, InterruptedException {
         Path backup = folder.resolve("backup");
         try (TestCluster old = TestCluster.of(3, SETTINGS)
-                .withJavaOptions("-Dswitchyard.widenFromEventsPerS=1")
+                .withJavaOptions("-Dswitchyard.widenFromEventsPerS=1", "-Dswitchyard.mostDirectNodes=0")
                 .start()) {
             Instant began = old.status().logTime();
             send(old, "before");
