@@ -23,3 +23,51 @@ no event in it. A job that kept that state itself lost it at a `drain`. But a ra
 | How to fold | A map of live keys; or sorting by key and time | Sorting, in the sorter that reads already use. It holds one key at a time, so there is no limit on keys. |
 | What retention may drop | Windows before a stored checkpoint; or none of the largest | None. A checkpoint forgets ended keys, so a backfilled start from before a forgotten stop would bill for ever. |
 | Where checkpoints lie | In the ledger's log; or on the node that reads | On the node. A wrong one is then not replicated, a backup needs none, and a read writes nothing. The price is a slow first read on each node. |
+| A flaw, or a lost cluster, before the span | Call every later invoice incomplete; or say so | Say so, in `levels_in_doubt` and `export`'s warning. A missing start has no known key, so nothing could ever end the refusal. **This is the one case in which a sealed level can be wrong.** PostgreSQL does not say it. |
+
+## Folding at a read, or at sealing
+
+[`YearOfLevels`](levels/YearOfLevels.java) restores 8,760 hours in which 40,000 tenants run 5 million machines in two regions, and replace each every four months. That is 25 million changes.
+Three nodes and the reader shared six quiet cores, with no other load. Every value was checked. One run each.
+
+| A month | First version | With a checkpoint at the span's end too, compressed |
+| --- | --- | --- |
+| One tenant, on a node that has never folded it: p50, worst | 471, 884 ms | 401, 987 ms |
+| Then its next month | 112, 218 ms | 45, 136 ms |
+| Any tenant, after an export: p50, p99 | 39, 52 ms | 36, 61 ms |
+| All tenants, with no checkpoint | 49 s, for 11 months | 60 s, for 10 |
+| Then the next month | 19 s | 19 s |
+| The same again | 13 s | 14 s |
+| The node's checkpoints | 2,472 MB | 269 MB |
+
+The second checkpoint gained the next month's 67 ms, and compression the disk. They went in together, so the slower first export is not assigned to either.
+The goal of 50 ms holds at the median, once a node has a checkpoint. **A node's first read of a tenant misses it eightfold,** since nothing makes checkpoints in the background.
+
+[`FoldAtSealing`](levels/FoldAtSealing.java) is the other option, as a prototype on the ledger's store. It keeps each key's level, and writes a row of value for each tenant and region at each hour's seal.
+It ran on busy cores and with no cluster, so its times compare only roughly.
+
+| | At a read | At sealing |
+| --- | --- | --- |
+| Work at each seal, on each replica | None | 287 ms |
+| Rows a month | 2.5 million | 60 million more for hours, and by arithmetic 3.6 billion for minutes |
+| A replica's disk | About 770 MB for the year | 949 MB for one month and the keys |
+| One tenant's month | 36 ms | 90 ms, with no network |
+| All tenants' month | 27 CPU-s | 27 s on one thread, with no network |
+| A backfill from a month ago | One row, and later checkpoints are passed over | An adjustment to each of 744 hours and 44,640 minutes |
+
+Folding at a read wins wherever a key changes less often than its tenant's windows pass. **For frequent samples it loses:** 5 million keys that each report hourly are 3.7 billion rows a month, which at
+the 3.6 µs a row measured here is hours for an export. Remembering each day's values beside its checkpoint would mend that, if the windows' changes were also stored apart from their other rows.
+
+Other costs. The sink asks for each window that it copies, and one minute of these 5 million keys took 7 CPU-s. A tenant with a million keys in one window read in 2 to 9 s on busy cores, and another tenant's reads
+took 20 to 410 ms meanwhile. An export of all tenants does wait for it. A cluster with no levels makes no further call in `usage`, and one small one for each request of an export.
+
+## What failed
+
+- **The first version walked every window since the first level,** to see who defined it and to read it. Seeds whose clocks jump a year ahead never ended. It now goes from one epoch to the next, and asks the store for the next window with rows.
+- **Restating with a version that was still loading ended every level,** since control learns a build's levels as it loads. That is now refused, and so is restating before the ledger has that epoch.
+- **Four of 1,000 seeds had a wrong level after a flaw,** in a span that the flaw did not cover. That led to `levels_in_doubt`. The simulator's check passes over a key from a flawed window until its next event.
+
+## Distinct counts in PostgreSQL
+
+Windows' counts do not add up, so the sink copies each sealed window's members, adjustments included, and `period_totals` counts them. Asking the cluster for each month would have been smaller, but the sink
+cannot know the months' zone. The function checks that the members of the windows are as many as their counts say, so one that expired before it was copied gives an error and no low number.

@@ -43,6 +43,7 @@ class LevelsTest {
         Instant from = route("ramp", "set", "v2", 100);
         send(from, "silent", "eu", 4);
         send(from.plusMillis(500), "resized", "us", 1);
+        awaitLogTime(from.plusSeconds(2)); // So that v2 owns both halves of its first window.
         Instant ramped = route("ramp", "set", "v3", 100);
         send(ramped, "resized", "us", 2);
         send(ramped.plusSeconds(1), "resized", "us", 0);
@@ -80,8 +81,13 @@ class LevelsTest {
                 .getEpochSecond();
         Instant opens =
                 Instant.ofEpochSecond(Window.containing(4, effectiveS - 1).endS());
-        TestCluster.await("the window opens", () -> !CLUSTER.status().logTime().isBefore(opens));
+        awaitLogTime(opens);
         return opens;
+    }
+
+    private static void awaitLogTime(Instant time) {
+        TestCluster.await(
+                "log time is " + time, () -> !CLUSTER.status().logTime().isBefore(time));
     }
 
     private void send(Instant time, String vm, String region, int vcpus) throws IOException {
