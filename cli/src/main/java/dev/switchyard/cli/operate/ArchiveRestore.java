@@ -41,6 +41,7 @@ final class ArchiveRestore {
     private static final long PROGRESS_EVERY_NS = 10_000_000_000L;
 
     private final String url;
+    private final long rememberS;
     private final Output out;
     private final SortedSet<Window> restatedInVain = new TreeSet<>();
     private long saidNs = System.nanoTime();
@@ -57,7 +58,8 @@ final class ArchiveRestore {
         int run(RestorePoint point, Path file, BackupFile backup) throws IOException;
     }
 
-    ArchiveRestore(String url, Output out) {
+    ArchiveRestore(String url, long rememberS, Output out) {
+        this.rememberS = rememberS;
         this.url = url;
         this.out = out;
     }
@@ -131,7 +133,7 @@ final class ArchiveRestore {
         ExecutorService readers = Executors.newFixedThreadPool(READS_AT_ONCE);
         Path file = Files.createTempFile("switchyard-restore", "");
         try (ObjectStore store = ObjectStores.open(url)) {
-            RestorePoint point = new RestorePoint(store, ObjectStores.readAhead(readers), latestS);
+            RestorePoint point = new RestorePoint(store, ObjectStores.readAhead(readers), latestS, rememberS);
             writeHistory(point, file);
             return task.run(point, file, BackupFile.check(file, record -> {}));
         } catch (ArchiveException e) {

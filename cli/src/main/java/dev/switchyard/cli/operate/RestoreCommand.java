@@ -2,6 +2,7 @@ package dev.switchyard.cli.operate;
 
 import dev.switchyard.cli.ArchiveOption;
 import dev.switchyard.cli.Failure;
+import dev.switchyard.cli.Lifespan;
 import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
@@ -69,6 +70,14 @@ public final class RestoreCommand extends ClusterCommand {
                     "With --nothing-lost: go on although the old cluster had unbilled late events, and give them up.")
     private boolean dropLate;
 
+    @Option(
+            names = "--remember",
+            converter = Lifespan.class,
+            paramLabel = "TIME",
+            description =
+                    "From an archive, take only the identities of the last TIME, which is quicker. Default: all that the old cluster had.")
+    private @Nullable Duration remember;
+
     /** Null for a file. See {@link ArchiveRestore.Upload}. */
     private @Nullable LongSupplier relive;
 
@@ -88,6 +97,9 @@ public final class RestoreCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
         if (!source.matches("(?s)\\w+:/.*") && !Files.isDirectory(Path.of(source))) {
+            if (remember != null) {
+                throw Failure.wrongCall("--remember is for an archive, and " + source + " is none");
+            }
             file = Path.of(source);
             return restoreFile();
         }
@@ -95,7 +107,8 @@ public final class RestoreCommand extends ClusterCommand {
             throw Failure.wrongCall(
                     "--nothing-lost and --drop-late are for a file; an archive leaves no window incomplete");
         }
-        ArchiveRestore archive = new ArchiveRestore(ArchiveOption.url(source), out);
+        ArchiveRestore archive = new ArchiveRestore(
+                ArchiveOption.url(source), remember == null ? Long.MAX_VALUE : remember.toSeconds(), out);
         return checkOnly
                 ? archive.check()
                 : archive.restore(api(), connect(), (history, backup, relive) -> {

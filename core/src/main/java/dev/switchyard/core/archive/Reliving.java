@@ -152,11 +152,11 @@ public final class Reliving {
             }
             if (timeS(event) < relivedFromS) {
                 latestS = Math.max(latestS, timeS(event) + 1);
-                counted.add(written(event));
+                counted.add(written(event, Bytes.EMPTY));
             } else if (block.loggedS > atS && timeS(event) >= atS + settings.maxFutureS()) {
-                write(event, tooEarly);
+                write(event, event.rest(), tooEarly);
             } else {
-                inTime.add(written(event));
+                inTime.add(written(event, event.rest()));
             }
         }
     }
@@ -169,7 +169,7 @@ public final class Reliving {
                             IntPredicate recorded = recorded(log, block);
                             while (block.events.next()) {
                                 if (isBilledLater(block, recorded)) {
-                                    backfills.add(written(block.events));
+                                    backfills.add(written(block.events, block.events.rest()));
                                 }
                             }
                         }));
@@ -196,15 +196,15 @@ public final class Reliving {
         return Math.floorDiv(event.timeNanos(), EventFormat.NANOS_PER_SECOND);
     }
 
-    private EventReader written(BlockReader event) {
+    private EventReader written(BlockReader event, Bytes rest) {
         single.truncate(0);
-        write(event, single);
+        write(event, rest, single);
         EventReader reader = new EventReader(single.bytes());
         reader.next();
         return reader;
     }
 
-    private static void write(BlockReader event, Encoder out) {
+    private static void write(BlockReader event, Bytes rest, Encoder out) {
         EventFormat.write(
                 out,
                 event.timeNanos(),
@@ -213,7 +213,7 @@ public final class Reliving {
                 Bytes.utf8(event.source()),
                 Bytes.utf8(event.id()),
                 event.value(),
-                event.rest());
+                rest);
     }
 
     private CarriedIdentities identitiesOf(Bytes run, ScannedRun scanner) {

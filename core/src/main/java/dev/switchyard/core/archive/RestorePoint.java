@@ -8,6 +8,7 @@ import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.KeptWindows;
 import dev.switchyard.core.control.Jobs;
+import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.revision.Order;
 import dev.switchyard.core.revision.Unfinished;
@@ -43,9 +44,14 @@ public final class RestorePoint {
     private final ArchivedHistory.Stored backup;
     private final Map<Integer, SegmentHeader> logs = new TreeMap<>();
     private final long throughS;
+    /** It is a part of the backup, so a restore cannot go on with another than it began with. */
+    private final Retention retention;
 
-    /** @param latestS for a restore that has begun, its {@link #throughS} */
-    public RestorePoint(ObjectStore store, ReadAhead readAhead, long latestS) {
+    /**
+     * @param latestS for a restore that has begun, its {@link #throughS}
+     * @param mostRememberS older identities are left behind, even if the lost cluster had them
+     */
+    public RestorePoint(ObjectStore store, ReadAhead readAhead, long latestS, long mostRememberS) {
         ArchiveOwner found = ArchiveOwner.of(store);
         if (found == null) {
             throw ArchiveException.lasting("there is no archive in " + store.locate(""));
@@ -57,6 +63,8 @@ public final class RestorePoint {
         Supplier<ArchiveException> tooYoung = () -> ArchiveException.lasting(
                 store.locate("") + " never came to hold its cluster's history and all its logs");
         newest = archive.cut(archive.cuts.newest().orElseThrow(tooYoung)).cut();
+        Retention old = newest.start().retention();
+        retention = new Retention(old.logS(), old.windowsS(), Math.min(old.rememberS(), mostRememberS));
         long wholeS = Math.min(latestS, newest.timeline().timeS());
         long[] bornS = newest.timeline().routing().bornS(newest.start().settings());
         for (int log = 0; log < bornS.length; log++) {
@@ -126,8 +134,7 @@ public final class RestorePoint {
 
     /** The identities that were logged from then on come along: those that were promised, and enough to bill the backfills that were waiting. */
     public long identitiesFromS() {
-        long rememberS =
-                Math.max(newest.start().retention().rememberS(), settings().latenessS());
+        long rememberS = Math.max(retention.rememberS(), settings().latenessS());
         long waitingS = logs.entrySet().stream()
                 .flatMap(log -> log.getValue().backfills().stream()
                         .filter(span -> span.lastLoggedS()
@@ -198,7 +205,7 @@ public final class RestorePoint {
         return new BackupRecord.Start(
                 old.clusterId(),
                 old.settings(),
-                newest.start().retention(),
+                retention,
                 history.relivedFrom(fromS),
                 old.adjustedThrough(),
                 0,

@@ -109,6 +109,25 @@ class RelivingTest {
     }
 
     @Test
+    void noEventWhoseIdentityIsLeftBehindCanBeBackfilled() {
+        WrittenLog log = WrittenLog.random(1, 300, 20);
+        log.tick(LogArchiver.SEGMENT_S);
+        archive(log, log.timeS(), log.timeS() - 1);
+        RestorePoint point = new RestorePoint(store, ReadAhead.NONE, Long.MAX_VALUE, 100);
+        NewLogs logs = new NewLogs();
+
+        Reliving reliving = new Reliving(point, new Partitioner(3, 3, 1), KEY, logs);
+        reliving.run(0, reachedS -> {});
+        reliving.sendBackfills();
+
+        List<WrittenLog.Sent> left =
+                log.sent.subList(0, (int) (log.sent.size() - logs.identities - logs.statuses.size()));
+        assertThat(left)
+                .isNotEmpty()
+                .allMatch(sent -> sent.timeS() <= point.forgottenThroughS() && sent.loggedS() < log.timeS() - 100);
+    }
+
+    @Test
     void aHistoryWithBackfillsThatTheLogsLackIsNotRestored() {
         WrittenLog log = WrittenLog.random(1, 50, 20);
         log.tick(LogArchiver.SEGMENT_S);
@@ -147,6 +166,6 @@ class RelivingTest {
                 log.timeline(),
                 new Jobs(0, List.of(), null, Map.of(), Map.of()));
         new ArchivedHistory(store, OWNER).create(new ArchivedHistory.Stored(0, 0, cut, history.kept()));
-        return new RestorePoint(store, ReadAhead.NONE, Long.MAX_VALUE);
+        return new RestorePoint(store, ReadAhead.NONE, Long.MAX_VALUE, Long.MAX_VALUE);
     }
 }
