@@ -5,6 +5,7 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.connectors.file.Lines.Line;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
+import dev.switchyard.protocol.cloudevents.PlainObjects;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -38,6 +39,7 @@ final class EventFile implements Closeable {
     private final boolean zipped;
     private final Consumer<String> notes;
     private final NestedLines nested = new NestedLines();
+    private final PlainObjects plainObjects = new PlainObjects();
     private Lines lines;
     private Layout layout = Layout.UNKNOWN;
     /** Only one is tried, or each broken line could have the rest read again. */
@@ -206,8 +208,12 @@ final class EventFile implements Closeable {
     }
 
     /** Its values, or else one problem. */
-    private static List<Piece> split(Line line) throws IOException {
+    private List<Piece> split(Line line) throws IOException {
         Bytes text = line.text();
+        Bytes only = plainObjects.only(text);
+        if (only != null) {
+            return List.of(new Piece(line.number(), only, null));
+        }
         try (JsonValues values = new JsonValues(text)) {
             List<Piece> found = new ArrayList<>(1);
             try {

@@ -3,6 +3,7 @@ package dev.switchyard.connectors.file;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.cloudevents.PlainObjects;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -141,6 +142,13 @@ final class Lines {
         boolean marked = Arrays.equals(buffer, start, afterMark, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length);
         lastStart = marked ? afterMark : start;
         start = scanned;
-        return skipping ? null : new Line(number++, Bytes.of(Arrays.copyOfRange(buffer, lastStart, to)));
+        return skipping
+                ? null
+                : new Line(
+                        number++,
+                        new Bytes(
+                                Arrays.copyOfRange(buffer, lastStart, to + PlainObjects.SPARE_BYTES),
+                                0,
+                                to - lastStart));
     }
 }

@@ -25,6 +25,7 @@ import java.time.OffsetDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
@@ -133,6 +134,23 @@ class CloudEventsFuzzTest {
             }
         }
         assertThat(packed).isGreaterThan(ROUNDS / 4);
+    }
+
+    @Test
+    void aLineIsTakenForAPlainObjectOnlyIfItIsOne() throws IOException {
+        PlainObjects objects = new PlainObjects();
+        int taken = 0;
+        for (int round = 0; round < ROUNDS; round++) {
+            byte[] line = damage(event() + pick(List.of("", " \r", "{}")), random.nextInt(3));
+            byte[] array = Arrays.copyOf(line, line.length + PlainObjects.SPARE_BYTES);
+            Arrays.fill(array, line.length, array.length, (byte) '}');
+            Bytes only = objects.only(new Bytes(array, 0, line.length));
+            if (only != null) {
+                taken++;
+                assertThat(TREES.readTree(only.copy())).isEqualTo(TREES.readTree(line));
+            }
+        }
+        assertThat(taken).isGreaterThan(ROUNDS / 5);
     }
 
     @Test
