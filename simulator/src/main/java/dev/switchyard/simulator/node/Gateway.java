@@ -33,6 +33,7 @@ import dev.switchyard.simulator.world.World;
 import dev.switchyard.transport.Futures;
 import dev.switchyard.transport.RpcException;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +118,7 @@ final class Gateway {
                     case "isInTouch" -> true;
                     case "retention" -> node.retention();
                     case "lateUses" -> Map.of();
+                    case "past" -> InvocationHandler.invokeDefault(link, method);
                     default -> throw new UnsupportedOperationException(method.toString());
                 });
     }
