@@ -44,6 +44,8 @@ Three replicas are watched for each relay, and 8 nodes are asked where they are.
 
 `chaos` on six nodes with the grid forced on (`-Dswitchyard.mostDirectNodes=0`) kept every promise through kills, freezes, three kinds of cut and skewed clocks.
 
+[On 48 machines](real-network.md) it about broke even with direct calls, so it begins above 46 nodes.
+
 ## What still grows with N
 
 - Every node polls control's leader, and reads from the ledger's.

@@ -40,7 +40,7 @@ less), a quarter of that for one log, and answers 429 beyond it, or when events 
 A node holds up to 128 MiB of Java clients' requests that are partly received. It turns further large ones away, and the client sends
 them again. A connection that stops within such a request for 30 s is closed.
 
-In a cluster of over 128 nodes, a node passes events to one relay for each block of logs instead of calling every leader. That
+In a cluster of over 46 nodes, a node or a Java client passes events to one relay for each row of logs instead of calling every leader. That
 adds up to 100 ms to an ack. `-Dswitchyard.mostDirectNodes=N` in `SWITCHYARD_JAVA_OPTS` moves the threshold.
 
 Connections are HTTP/1.1 with keep-alive. Pipelined requests run one at a time, so use several connections for

@@ -65,3 +65,4 @@ At 960 logs and 4 shards, one choice took up to 0.5 s of control's thread on a b
 
 Half of the simulator's seeds that can, widen buckets every 3 to 20 s, among resends, backfills, splits and faults. It catches each of eight removed safeguards, the rarest first at seed 348.
 It carries no identities through a move, so `WideLookupTest` and `WiderSpreadTest` have those cases.
+`chaos` has a shard for each log, so its own cluster never widens. On four nodes with 12 logs and 23 wide buckets, it kept every promise through two kills and a freeze.
