@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Which of a cluster's windows came from a backup, and which may have lost events with an earlier cluster. */
 record Inheritance(History history, Settings settings) {
+    /** An archive that was further behind may lack what no sender still has. */
+    private static final long USUAL_ARCHIVE_LAG_S = 60;
+
     /** The windows that start in {@code [sinceS, untilS)}. */
     record Span(long sinceS, long untilS) {}
 
@@ -39,6 +42,17 @@ record Inheritance(History history, Settings settings) {
         boolean expired = !history.kept().has(window);
         return isIncomplete(window)
                 || (era != null && (expired || history.eras().indexOf(era) < sharedEras));
+    }
+
+    /** Whether this cluster counts again what the last shared era had for the window: from its archive, or as senders repeat it. */
+    boolean countsAgain(Window window, int sharedEras) {
+        List<Era> lost = history.eras().stream()
+                .limit(history.eras().size() - 1L)
+                .skip(Math.max(0, sharedEras - 1))
+                .toList();
+        return !lost.isEmpty()
+                && lost.stream().allMatch(era -> era.relivedFromS() != null)
+                && window.startS() <= lost.get(0).timeS() + USUAL_ARCHIVE_LAG_S;
     }
 
     boolean isIncomplete(Window window) {

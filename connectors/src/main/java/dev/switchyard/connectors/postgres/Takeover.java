@@ -15,7 +15,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes a schema agree with the restored cluster that has taken it. What the old cluster made after its backup may be the
  * only copy, so it moves to the tables {@code superseded_*}. A window that is incomplete in the new cluster stays as it
- * is, since that has no other totals for it. Each step is a transaction, and can be done twice.
+ * is, since that has no other totals for it. What an archive brings back is just replaced.
+ * Each step is a transaction, and can be done twice.
  */
 final class Takeover {
     private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
@@ -42,6 +43,7 @@ final class Takeover {
     private final BackupRecord.Start cluster;
     private final Inheritance inheritance;
     private long checkedPosition;
+    private int sharedEras;
 
     Takeover(ClusterApi api, Sql sql, BackupRecord.Start cluster) {
         this.api = api;
@@ -54,7 +56,7 @@ final class Takeover {
     void finish(Consumer<Set<Window>> copy) {
         if (isDue()) {
             List<Window> all = windows("windows");
-            int sharedEras =
+            sharedEras =
                     Integer.parseInt(sql.query("SELECT shared_eras FROM feed").get(0));
             sql.commit();
             for (Window window : all) {
@@ -149,6 +151,14 @@ final class Takeover {
 
     private void setAside(String table, Window window, String condition) {
         Members.forget(sql, window.sizeS(), Instant.ofEpochSecond(window.startS()));
+        if (inheritance.countsAgain(window, sharedEras)) {
+            // A restatement comes back only if an operator repeats it.
+            sql.update(
+                    "DELETE FROM %s WHERE window_s = ? AND window_start = ? AND %s AND %s"
+                            .formatted(table, condition, table.equals("adjustments") ? "reason = 'backfill'" : "true"),
+                    window.sizeS(),
+                    Instant.ofEpochSecond(window.startS()));
+        }
         sql.update(
                 """
                 WITH moved AS (DELETE FROM %1$s WHERE window_s = ? AND window_start = ? AND %2$s RETURNING *)

@@ -35,6 +35,27 @@ class InheritanceTest {
         }
     }
 
+    @Test
+    void onlyWhatArchivesBringBackIsReplacedWithNoCopy() {
+        History first = new History(List.of(era(100, Long.MIN_VALUE)), 0, Map.of(), 0, 1);
+        Era archived = first.relivedFrom(80).newest();
+        Era own = era(300, Long.MIN_VALUE);
+
+        assertThat(countsAgain(100, archived, own)).isTrue();
+        assertThat(countsAgain(200, archived, own))
+                .as("far past the archive's end")
+                .isFalse();
+        assertThat(countsAgain(100, first.newest(), own)).as("from a file").isFalse();
+        assertThat(countsAgain(100, archived, era(200, Long.MIN_VALUE), own))
+                .as("and then from a file")
+                .isFalse();
+    }
+
+    private static boolean countsAgain(long startS, Era... eras) {
+        return new Inheritance(new History(List.of(eras), 0, Map.of(), 0, 1), SETTINGS)
+                .countsAgain(new Window(2, startS), 1);
+    }
+
     private Era era(long timeS, long completeFromS) {
         Epoch second = new Epoch(2, upTo(timeS), Epoch.first("v2").owners(), Map.of(), null, null, null);
         Map<String, Map<String, Long>> holds =
