@@ -45,16 +45,13 @@ final class ClusterMetrics {
     private void addRamp(Status status) {
         gauge("log_time_seconds", "Log time, in Unix seconds.", (double)
                 status.logTime().getEpochSecond());
-        if (status.retention().archive() != null) {
-            Instant through = status.archivedThrough();
-            gauge(
-                    "archive_lag_seconds",
-                    "How far the archive is behind log time; infinite until that is known.",
-                    through == null
-                            ? Double.POSITIVE_INFINITY
-                            : (double)
-                                    Duration.between(through, status.logTime()).toSeconds());
-        }
+        Instant archived = status.retention().archive() == null ? status.logTime() : status.archivedThrough();
+        gauge(
+                "archive_lag_seconds",
+                "How far the archive is behind log time: 0 with no archive, and infinite until it is known.",
+                archived == null
+                        ? Double.POSITIVE_INFINITY
+                        : (double) Duration.between(archived, status.logTime()).toSeconds());
         gauge("epoch", "The newest routing epoch.", (double) status.epoch());
         for (Status.Version version : status.versions()) {
             if (version.state() != Status.VersionState.RETIRED) {

@@ -48,12 +48,12 @@ class PeriodExportTest {
                 CLUSTER.done("ramp", "set", "v2", 100).get("effective_from").asText());
         large = Instant.ofEpochSecond(
                 Window.containing(4, ramped.getEpochSecond() + 4).endS());
-        TestCluster.await("the period has begun", () -> Instant.now().isAfter(large.plusSeconds(2)));
         List<String> events = new ArrayList<>(List.of(vm(-3, 99), vm(-1, 7), vm(1, 5), vm(4, 3), vm(6, 99), calls(1)));
         for (int user = 0; user < USERS; user++) {
             events.add(login(-1, user));
             events.add(login(user % 2 == 0 ? 1 : 4, user));
         }
+        TestCluster.await("the period has begun", () -> Instant.now().isAfter(large.plusSeconds(2)));
         Events.send(CLUSTER, events.toArray(String[]::new));
         assertThat(CLUSTER.run("export", "--from", large.minusSeconds(2), "--to", large.plusSeconds(6))
                         .exits(1)

@@ -34,8 +34,8 @@ abstract class RoleCases {
         Caller.document()
                 .get("paths")
                 .forEachEntry((template, methods) -> methods.forEachEntry((method, operation) -> {
-                    // Only a sealed window has adjusted rows.
-                    Instant start = template.endsWith("/adjusted-rows") ? time.minusSeconds(600) : time;
+                    // Only a sealed window has adjusted rows and levels.
+                    Instant start = template.matches(".*/(adjusted-rows|levels)") ? time.minusSeconds(600) : time;
                     String path = template.replace("{size}", "2s")
                             .replace("{start}", start.toString())
                             .replace("{tenant}", "acme")
