@@ -65,6 +65,7 @@ took 20 to 410 ms meanwhile. An export of all tenants does wait for it. A cluste
 
 - **The first version walked every window since the first level,** to see who defined it and to read it. Seeds whose clocks jump a year ahead never ended. It now goes from one epoch to the next, and asks the store for the next window with rows.
 - **Restating with a version that was still loading ended every level,** since control learns a build's levels as it loads. That is now refused, and so is restating before the ledger has that epoch.
+- **A backfill in a cluster's first seconds was read before the ledger knew of any level.** It now waits for that epoch.
 - **Four of 1,000 seeds had a wrong level after a flaw,** in a span that the flaw did not cover. That led to `levels_in_doubt`. The simulator's check passes over a key from a flawed window until its next event.
 
 ## Distinct counts in PostgreSQL

@@ -34,6 +34,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -192,12 +193,19 @@ public final class LedgerReads {
         InvoiceStanding standing = unfinished
                 .standingOf(query, adjustments().newest(), query.runs().stream().allMatch(this::isSealed))
                 .lackingCorrectionsAfter(Era.firstLossAfter(fromS, restoration.eras(), restoration.completeFromS()));
-        if (!hasLevels() || query.runs().isEmpty()) {
+        LevelHistory levels = levels();
+        if (levels == null || query.runs().isEmpty()) {
             return standing;
         }
         LevelSpan span = new LevelSpan(query.runs(), settings.windowsS());
-        InvoiceStanding.Query earlier = new InvoiceStanding.Query(query.tenant(), span.before(span.earliestS()));
-        return standing.withLevels(unfinished.standingOf(earlier, 0, true), Head.newestNumber(revisions.heads()));
+        long firstS = levels.areDefinedFromFounding() ? span.earliestS() : levels.sinceS();
+        Instant loss = Era.firstLossAfter(firstS, restoration.eras(), restoration.completeFromS());
+        InvoiceStanding.Query earlier = new InvoiceStanding.Query(query.tenant(), span.before(firstS));
+        return standing.withLevels(
+                unfinished
+                        .standingOf(earlier, 0, true)
+                        .lackingCorrectionsAfter(loss != null && loss.getEpochSecond() < span.toS() ? loss : null),
+                Head.newestNumber(revisions.heads()));
     }
 
     /** Quick. The result does the rest on any thread, and is empty if the cluster has no levels. */

@@ -5,6 +5,7 @@ import dev.switchyard.core.adjustment.AdjustmentBook;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.adjustment.SortedStore;
+import dev.switchyard.core.rows.LevelTotals;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
@@ -66,6 +67,10 @@ public final class RevisionBook {
     }
 
     private void backfill(AdjustmentSlice last, List<AdjustmentBlock> blocks) {
+        if (!ledger.routing().get().hasLevels()
+                && blocks.stream().anyMatch(block -> LevelTotals.hasLevel(block.rows()))) {
+            return; // The epoch with the first build's levels is on its way, and until then no read would fold them.
+        }
         if (!drafts().isEmpty()) {
             Cells cells = Cells.of(AdjustmentBlock.bucketsOf(blocks::forEach));
             if (drafts().stream()
