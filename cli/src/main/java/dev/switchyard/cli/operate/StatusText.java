@@ -218,7 +218,7 @@ final class StatusText {
                             case OWNER ->
                                 event.inBackfill()
                                         ? "Backfills and exports wait, but no window does."
-                                        : "Its windows stay pending.";
+                                        : "Any window that it owns stays pending.";
                             case SHADOW -> "It is a shadow, so no window waits.";
                             case GUARD, GUARD_REPLAY, CLEARANCE ->
                                 "It is a guard's base, so the candidate's windows cannot seal.";

@@ -77,6 +77,9 @@ public final class RampRules {
             return stepReply(step, state.timeline.routing().newest());
         }
         requireCandidate(state.config, step.version());
+        if (step.percent() > percentSoFar(state.config)) {
+            requireUncaught(step.version());
+        }
         Instant soonest = Words.time(state.settings.nextBoundaryS(state.timeS()));
         Instant at = Objects.requireNonNullElse(step.at(), soonest);
         Refusal.unless(!at.isBefore(soonest), at + " has passed; the next boundary is " + soonest);
@@ -87,6 +90,16 @@ public final class RampRules {
         return take(step, Objects.requireNonNull(buckets));
     }
 
+    /** No node runs a build that has kept state or added late, so each window that it got would stay pending. */
+    private void requireUncaught(String version) {
+        var caught = state.config
+                .lateUses()
+                .get(VersionRules.deployed(state.config, version).build().id());
+        if (caught != null) {
+            throw Refusal.because("patch " + version + " first, since it cannot run: " + caught.error());
+        }
+    }
+
     /** The ramp begins now, so that no other candidate gets in between. */
     private Outcome schedule(Command.RampSet step) {
         Refusal.unless(
@@ -94,7 +107,8 @@ public final class RampRules {
                 "a plan is under way; let it finish, or end it with rollback or a step without --at");
         Outcome reply = Outcome.done(
                 "%s goes to %s at %s, unless another step or a rollback comes first"
-                        .formatted(step.version(), Words.percent(step.percent()), step.at()),
+                                .formatted(step.version(), Words.percent(step.percent()), step.at())
+                        + (step.percent() == 0 ? "" : endingLevels(step)),
                 Map.of("effective_from", Objects.requireNonNull(step.at())));
         var until =
                 new Command.RampSet(step.version(), percentSoFar(state.config), step.by(), step.first(), step.last());
@@ -352,10 +366,12 @@ public final class RampRules {
                                         Words.percent(step.percent()),
                                         buckets,
                                         Words.time(epoch.effectiveFromS()))
-                        + (buckets == 0
-                                ? ""
-                                : EndingLevels.clause(state.timeline.routing(), state.config.base(), step.version())),
+                        + (buckets == 0 ? "" : endingLevels(step)),
                 epochFields(epoch));
+    }
+
+    private String endingLevels(Command.RampSet step) {
+        return EndingLevels.clause(state.timeline.routing(), state.config.base(), step.version());
     }
 
     private Outcome rollbackReply(Ramp ramp, Epoch epoch) {

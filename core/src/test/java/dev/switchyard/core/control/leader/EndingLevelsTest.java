@@ -1,9 +1,11 @@
 package dev.switchyard.core.control.leader;
 
+import static java.time.temporal.ChronoUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.worker.WorkerReport;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +37,16 @@ class EndingLevelsTest {
     @Test
     void soDoesAStepByHand() {
         assertThat(rig.done(Command.RampSet.of("v1", 5, Command.By.BUCKETS)).message())
+                .contains(ENDS);
+    }
+
+    @Test
+    void soDoesAStepThatWaitsForItsTime() {
+        Instant at = Instant.ofEpochSecond(rig.state.timeline().timeS())
+                .plus(2, HOURS)
+                .truncatedTo(HOURS);
+        assertThat(rig.done(new Command.RampSet("v1", 5, Command.By.BUCKETS, List.of(), List.of(), at))
+                        .message())
                 .contains(ENDS);
     }
 

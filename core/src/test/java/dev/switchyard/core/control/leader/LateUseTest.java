@@ -57,6 +57,20 @@ class LateUseTest {
     }
 
     @Test
+    void aCaughtBuildGetsNoMoreTrafficUntilItIsPatched() {
+        rig.deployed("v2");
+        rig.done(Command.RampSet.of("v2", 10, Command.By.BUCKETS));
+        rig.lateUses.put("n1", Map.of(rig.state.config().builds().get("v2").id(), JobCall.LATE_USE));
+        rig.run(5);
+
+        assertThat(rig.refused(Command.RampSet.of("v2", 100, Command.By.BUCKETS)))
+                .contains("patch", JobCall.LATE_USE);
+        rig.done(Command.RampSet.of("v2", 5, Command.By.BUCKETS));
+        rig.done(new Command.Patch("v2", null, Map.of("fixed", "yes"), null));
+        rig.done(Command.RampSet.of("v2", 100, Command.By.BUCKETS));
+    }
+
+    @Test
     void eachReplacedBuildIsDoubtedOnceAndFromItsOwnStart() {
         rig.deployed("v2").run(400);
         String first = rig.state.config().builds().get("v2").id();
