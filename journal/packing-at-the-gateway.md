@@ -37,7 +37,7 @@ Nodes allocated 393 bytes an event. With one event a request, a request took 48 
 
 | Where the dictionary lives | Verdict |
 | --- | --- |
-| In each block, with the gateways' blocks stored whole under a mask of verdicts | Not built. Names would need it too, and a block of 1,000 events has about 600 series, so the log would grow by over a third. |
+| In each block, with the gateways' blocks stored whole under a mask of verdicts | Not built. Names would need it too, and a block of 1,000 events has about 600 series, so the log would grow by over a third. Both figures are estimates. |
 | In a session between gateway and leader | Not built. Every failover, split and relay needs a way to start again, and a refused event cannot be listed without it. |
 | **In each run** | A run means the same to any leader. It costs 3 bytes an event for Meterline. |
 
