@@ -118,7 +118,7 @@ final class Gateway {
                     case "isInTouch" -> true;
                     case "retention" -> node.retention();
                     case "lateUses" -> Map.of();
-                    case "past" -> InvocationHandler.invokeDefault(link, method);
+                    case "past", "beginRestoreOfFile" -> InvocationHandler.invokeDefault(link, method);
                     default -> throw new UnsupportedOperationException(method.toString());
                 });
     }
