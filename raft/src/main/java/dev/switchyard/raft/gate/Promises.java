@@ -52,6 +52,7 @@ public final class Promises {
     private long term;
     private long exclusionDigest = Exclusion.NONE.digest();
     private Position last = Position.START;
+    private List<ReplicaId> membersAtClose = List.of();
 
     public Promises(
             ReplicaId self, BootRecord record, LongSupplier clockMs, RandomGenerator random, Attendance attendance) {
@@ -102,14 +103,44 @@ public final class Promises {
         return voteOut.stance(gate, members);
     }
 
+    /** Once a run has ended, and so answers for nothing more. The members are those of the configuration at that index. */
+    public synchronized void noteClosed(List<ReplicaId> members, long configurationIndex) {
+        membersAtClose = configurationIndex <= last.index() ? members : List.of();
+    }
+
+    /** While its log is closed, the record tells a peer's gate all that this replica has promised. Null if it cannot. */
+    public synchronized @Nullable Report reportWhileClosed(@Nullable Position committed) {
+        return stage == Stage.RECORDING && !membersAtClose.isEmpty()
+                ? reportOf(Math.max(term, last.term()), last, membersAtClose, committed)
+                : null;
+    }
+
     /**
-     * All that a replica can say while its log is closed: that it stands by no exclusion. Null if it does. Only
+     * What any replica can say while its log is closed: that it stands by no exclusion. Null if it does. Only
      * {@link #weighExclusion} may take this, since a gate would read it as an empty log.
      */
     public synchronized @Nullable Report withdrawal() {
-        return voteOut.exclusion().stands()
-                ? null
-                : Report.withoutLog(self, incarnation(), peers.all(), voteOut.exclusion());
+        return voteOut.exclusion().stands() ? null : reportOf(0, Position.START, List.of(), null);
+    }
+
+    private Report reportOf(long ofTerm, Position ofLast, List<ReplicaId> members, @Nullable Position committed) {
+        var stance = new Report.Stance(voteOut.exclusion(), false, List.of());
+        return new Report(
+                self,
+                ofTerm,
+                ofLast,
+                members,
+                -1,
+                Report.APPLIED_WHILE_CLOSED,
+                true,
+                false,
+                0,
+                false,
+                incarnation(),
+                peers.all(),
+                committed,
+                false,
+                stance);
     }
 
     /** For a run after another in one process, whose gate stays open though the disk may have lost its term and vote. */
@@ -168,7 +199,8 @@ public final class Promises {
         boolean mayOpen = weighExclusion(reports, own, gate);
         gate.weigh(
                 Stream.concat(reports.stream(), Stream.of(own)).toList(),
-                counted::contains,
+                // A proven disk needs no floor, and one from a closed log might be out of everybody's reach.
+                peer -> counted.contains(peer) && !(stage == Stage.PROVEN && peer.fromClosedLog()),
                 voteOut.excused(counted),
                 mayOpen);
     }
@@ -255,6 +287,7 @@ public final class Promises {
     /** After each sync, before anyone learns of it. And before a leader's cut reaches the disk, so this can go back. */
     public synchronized void noteLog(Position lastDurable) {
         last = lastDurable;
+        membersAtClose = List.of();
         save();
     }
 

@@ -121,6 +121,8 @@ final class RatisReplica {
             Engine ended = engine;
             stop();
             if (ended != null) {
+                promises.noteClosed(
+                        ended.members(), ended.division().getRaftConf().getLogEntryIndex());
                 ended.log().requireAllWritten(); // The step may go by what that run held.
             }
             whileStopped.run();
@@ -417,7 +419,9 @@ final class RatisReplica {
     }
 
     Optional<Report> report() {
-        return Optional.ofNullable(engine).map(Engine::report);
+        return waitsForRoom
+                ? Optional.ofNullable(promises.reportWhileClosed(commitMark.committed()))
+                : Optional.ofNullable(engine).map(Engine::report);
     }
 
     ReplicaFolder folder() {

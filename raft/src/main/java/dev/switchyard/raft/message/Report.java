@@ -37,6 +37,7 @@ public record Report(
         @Nullable Position committed,
         boolean remembers,
         @Nullable Stance stance) {
+    public static final long APPLIED_WHILE_CLOSED = -2;
     /**
      * Its part in voting a member out.
      *
@@ -49,25 +50,9 @@ public record Report(
         this(replica, term, last, members, settledIndex, 0, false, false, 0, false, null, Map.of(), null, false, null);
     }
 
-    public static Report withoutLog(
-            ReplicaId replica, @Nullable Long incarnation, Map<String, Long> incarnations, Exclusion exclusion) {
-        Stance stance = new Stance(exclusion, false, List.of());
-        return new Report(
-                replica,
-                0,
-                Position.START,
-                List.of(),
-                -1,
-                0,
-                true,
-                false,
-                0,
-                false,
-                incarnation,
-                incarnations,
-                null,
-                false,
-                stance);
+    /** Whether it comes from a replica whose log is closed, and which so can hand no entry on. */
+    public boolean fromClosedLog() {
+        return appliedIndex == APPLIED_WHILE_CLOSED;
     }
 
     public Exclusion exclusion() {

@@ -6,6 +6,7 @@ import dev.switchyard.raft.gate.Invariants.Name;
 import dev.switchyard.raft.message.Exclusion;
 import dev.switchyard.raft.message.ReplicaId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -158,7 +159,7 @@ final class GateSimulation {
             }
             seats.forEach(this::start);
             if (disksFill) {
-                seats.forEach(seat -> seat.process.waitsForRoom = random.nextInt(5) == 0);
+                seats.forEach(seat -> seat.process.setWaitsForRoom(random.nextInt(5) == 0, random.nextInt(3)));
             }
             int changesLeft = random.nextBoolean() ? 1 + random.nextInt(6) : Integer.MAX_VALUE;
             for (int steps = 10 << random.nextInt(6); steps > 0 && changesLeft > 0; steps--) {
@@ -257,10 +258,17 @@ final class GateSimulation {
         missesTheSilent = true;
         require(Name.A_DEAD_MEMBER_IS_VOTED_OUT, runUntil(() -> pair.stream().allMatch(GateSimulation::hasAgreed)));
         missesTheSilent = false;
-        pick(pair).process.waitsForRoom = true;
+        Seat full = pick(pair);
+        Seat roomy = pair.get(1 - pair.indexOf(full));
+        // A suspect disk may have acknowledged an entry that only the full one has, and then rightly waits for it.
+        boolean roomyHasAll = Collections.indexOfSubList(roomy.process.log, full.machine.disk.log) == 0;
+        full.process.setWaitsForRoom(true, random.nextInt(3));
+        if (random.nextBoolean() && roomyHasAll) {
+            dead.lostData = true;
+            makeSuspect(dead, pick(dead.backups).copy());
+        }
         start(dead);
-        // With a wrong clock, a late question can make a restart wait for both peers.
-        require(Name.A_MEMBER_THAT_RETURNS_STANDS_IN_FOR_A_FULL_DISK, clocksJump || commitsMore());
+        require(Name.A_MEMBER_THAT_RETURNS_STANDS_IN_FOR_A_FULL_DISK, commitsMore());
         recover();
     }
 
@@ -284,7 +292,7 @@ final class GateSimulation {
 
     private void recover() {
         seats.forEach(this::start);
-        seats.forEach(seat -> seat.process.waitsForRoom = false);
+        seats.forEach(seat -> seat.process.setWaitsForRoom(false, 0));
         require(Name.THREE_LIVE_REPLICAS_RECOVER, commitsMore());
         require(
                 Name.THREE_LIVE_REPLICAS_RECOVER,

@@ -54,6 +54,8 @@ final class Voter {
     /** Its log is then closed. */
     boolean waitsForRoom;
 
+    private int runs;
+
     private final GateSimulation world;
     private final Disk disk;
     private final Promises promises;
@@ -90,6 +92,22 @@ final class Voter {
 
     private boolean has(Flaw flaw) {
         return world.flaw == flaw;
+    }
+
+    /** As {@code RatisReplica}: the run ends, and the next finds on the disk what had been synced, or more. */
+    void setWaitsForRoom(boolean waits, int lucky) {
+        if (waits && !waitsForRoom) {
+            runs++;
+            leader = false;
+            afterSync.clear();
+            die(lucky);
+            log.subList(disk.log.size(), log.size()).clear();
+            promises.noteClosed(GateSimulation.MEMBERS, -1);
+        } else if (waitsForRoom && !waits) {
+            promises.checkDisk(this::holds, last());
+            promises.keepTerm(gate);
+        }
+        waitsForRoom = waits;
     }
 
     boolean isLeader() {
@@ -175,7 +193,8 @@ final class Voter {
                 storeExclusion();
             }
         }
-        return waitsForRoom ? promises.withdrawal() : report();
+        Report whole = waitsForRoom ? promises.reportWhileClosed(null) : report();
+        return whole != null ? whole : promises.withdrawal();
     }
 
     private void storeIncarnations() {
@@ -194,6 +213,7 @@ final class Voter {
 
     private <T> void call(ReplicaId to, BiConsumer<Voter, Consumer<T>> request, Consumer<T> onReply) {
         long own = promises.actingAs();
+        int run = runs;
         long known = promises.peers().of(to);
         world.<Map.Entry<Long, T>>call(
                 this,
@@ -209,7 +229,7 @@ final class Voter {
                     }
                 },
                 reply -> {
-                    if (admits(to, reply.getKey())) {
+                    if (run == runs && admits(to, reply.getKey())) {
                         world.noteCounted(this, to);
                         onReply.accept(reply.getValue());
                     }

@@ -79,18 +79,14 @@ class VoteOutTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aMemberThatReturnsStandsInForOneWhoseDiskIsFull(boolean reboots) throws IOException {
+    @ValueSource(strings = {"nobody", "a", "b"})
+    void aMemberThatReturnsStandsInForOneWhoseDiskIsFull(String rebooted) throws IOException {
         try (Hosts hosts = new Hosts(root).withFaultyDisks().found()) {
             cutOffUntilOut(hosts);
-            hosts.disk("b").plan(Fault.FULL, 0);
-            await("b has closed", () -> {
-                hosts.tryToAppend(10_000);
-                return hosts.status("b").troubles().toString().contains("its disk is full");
-            });
-            if (reboots) {
-                hosts.stop("b");
-                hosts.start("b");
+            fillUntilClosed(hosts, "b");
+            if (ABC.contains(rebooted)) {
+                hosts.stop(rebooted);
+                hosts.start(rebooted);
             }
 
             hosts.heal();
@@ -101,6 +97,30 @@ class VoteOutTest {
             hosts.assertAllHeldBy(ABC);
             awaitOut(hosts, null);
         }
+    }
+
+    /** A known issue: this is expected to fail once a replica can open its log without any room. */
+    @Test
+    void aRebootWaitsForAPeerThatHasStartedOnAFullDisk() throws IOException {
+        try (Hosts hosts = new Hosts(root).withFaultyDisks().found()) {
+            hosts.append(3, 100);
+            hosts.assertAllHeldBy(ABC);
+            fillUntilClosed(hosts, "b");
+            hosts.stop("a", "b");
+            hosts.start("b");
+            hosts.start("a");
+            await("a waits for b", () -> hosts.status("a").waitingFor().equals(List.of("b")));
+            await("c leads no more", () -> hosts.findLeader().isEmpty());
+            hosts.assertNoLeaderIsElected();
+        }
+    }
+
+    private static void fillUntilClosed(Hosts hosts, String name) {
+        hosts.disk(name).plan(Fault.FULL, 0);
+        await(name + " has closed", () -> {
+            hosts.tryToAppend(10_000);
+            return hosts.status(name).troubles().toString().contains("its disk is full");
+        });
     }
 
     @Test
