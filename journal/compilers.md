@@ -90,7 +90,7 @@ With C2 switched off, reads through a `VarHandle` were half of a node's samples,
 | Option | With, and without | |
 | --- | --- | --- |
 | No inlining of Ratis and futures | C2's first 100 s took 8.9 CPU-seconds either way. | removed |
-| Nice values | Above | kept |
+| Nice values | Above | kept, but [not on one core](cold-and-flooded.md#the-start) |
 | A follower's rehearsal | One-core nodes at 450,000 bare events a second. The worst second's ack p99 after a log went to a restarted node: 3.2 and 1.6 s with it, 9.5 and 7.8 s without. | kept |
 
 ## Wrong guesses

@@ -74,7 +74,9 @@ which is the cut's gain in p99.
 The others wait 1.5 s for a group's assigned leader to start. One that wins by a longer log while it still loads passes the group on. In 0.4, one node led two of the three logs at the first fault in 5 of 9 runs, and now in 3 of 23.
 \* The first try was undone by the rule that a loading leader hands over to a follower that is ready: the quickest node got all three logs. An assigned leader now has 5 s.
 
-## What is still missed, and why
+## What was still missed, and why
+
+[A second round](cold-and-flooded.md) took these up.
 
 - **A freeze's p99** is the sender's timeout. A third of `load`'s connections wait 6 s on the frozen node, and they hold 3% of ten seconds' events. No other node can answer them.
 - **A cut's gap** was always measured 16 to 20 s after a start or a freeze, whose stalls may still have counted. That was not traced.
