@@ -3,6 +3,7 @@ package dev.switchyard.core.control;
 import dev.switchyard.core.timeline.Routing;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Tells an operator of the levels that a change of owner or build will end. No event need come to show it. */
 public final class EndingLevels {
@@ -26,6 +27,28 @@ public final class EndingLevels {
     /** To end a reply with; empty if no level ends. */
     static String clause(Routing routing, String from, String to) {
         return warning(routing, from, to).map(text -> "; " + text).orElse("");
+    }
+
+    /** Why the version cannot take a build that defines only these; null if it can. No guard would see the others end. */
+    static @Nullable String objectionToPatch(Routing routing, String version, List<String> meters) {
+        List<String> ending = routing.levelsOf(version).stream()
+                .filter(meter -> !meters.contains(meter))
+                .toList();
+        boolean inUse = routing.newest().owners().containsKey(version)
+                || routing.newest().shadows().containsKey(version);
+        return ending.isEmpty() || !inUse
+                ? null
+                : "it does not define " + String.join(" or ", ending)
+                        + ", so every running level of that would end; if that is meant, roll back, or deploy it under a new name and ramp to that";
+    }
+
+    /** To end the reply to {@code retire} with. The base computes a retired version's backfills. */
+    static String onRetiring(Routing routing, String version, String base) {
+        List<String> lost = between(routing, version, base);
+        return lost.isEmpty()
+                ? ""
+                : "; a backfill into its windows will no longer change " + String.join(" or ", lost) + ", which " + base
+                        + " does not define";
     }
 
     /** The guard compares rows, and a level that ends with no event makes none. */

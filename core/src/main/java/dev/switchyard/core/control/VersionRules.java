@@ -128,7 +128,10 @@ final class VersionRules {
         if (build == null || !build.id().equals(loaded.build())) {
             return;
         }
-        if (loaded.error() == null) {
+        String error = loaded.error() != null
+                ? loaded.error()
+                : EndingLevels.objectionToPatch(state.timeline.routing(), version.name(), loaded.levels());
+        if (error == null) {
             state.config = state.config.withVersion(new JobVersion(version.name(), build, Stage.DEPLOYED, null));
             state.setUnfenced(version.name(), !first);
             noteLevels(version.name(), build, loaded.levels());
@@ -138,9 +141,8 @@ final class VersionRules {
             state.config = first
                     ? state.config.withoutVersion(version.name())
                     : state.config.withVersion(version.at(Stage.DEPLOYED));
-            state.note(actor, "build_refused", "build " + build.id() + ": " + loaded.error(), null);
-            state.remember(
-                    build.id(), Outcome.refused("the build for " + version.name() + " cannot run: " + loaded.error()));
+            state.note(actor, "build_refused", "build " + build.id() + ": " + error, null);
+            state.remember(build.id(), Outcome.refused("the build for " + version.name() + " cannot run: " + error));
             new RecomputeRules(state, actor).buildRefused(version);
         }
     }
@@ -231,7 +233,9 @@ final class VersionRules {
             state.setUnfenced(name, false);
             state.note(actor, "retire", name, null);
         }
-        return Outcome.done(name + " is retired", Map.of("version", name, "state", "retired"));
+        return Outcome.done(
+                name + " is retired" + EndingLevels.onRetiring(state.timeline.routing(), name, state.config.base()),
+                Map.of("version", name, "state", "retired"));
     }
 
     Build patched(JobVersion version, Command.Patch patch) {

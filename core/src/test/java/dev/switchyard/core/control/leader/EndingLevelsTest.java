@@ -7,6 +7,7 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.core.worker.WorkerReport;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class EndingLevelsTest {
@@ -66,6 +67,13 @@ class EndingLevelsTest {
                         .get("levels_epoch")
                         .asLong())
                 .isEqualTo(2);
+    }
+
+    @Test
+    void aPatchThatWouldEndThemIsRefused() {
+        rig.worker = (node, withoutLevels) -> withoutLevels;
+        assertThat(rig.refused(new Command.Patch("v2", null, Map.of("scale", "2"), null)))
+                .contains("does not define vcpus");
     }
 
     private static Command.RampStart plan(String... expected) {
