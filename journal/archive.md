@@ -53,7 +53,7 @@ The logs and the ledger of a cluster that awaits a restore get no tick (`Past`),
 
 ## Measured
 
-Meterline's events, three nodes and the generator on six cores, a folder as the store, single runs in a cluster's first minute, when all its code is slow. **2M events/s on 32 cores has not been run.**
+Meterline's events, three nodes and the generator on six cores, a folder as the store, single runs in a cluster's first minute, when all its code is slow. **There is no figure for 2M events/s.** On 32 cores, `bench` without an archive took 78 to 89 s and 458 to 524 CPU-seconds with its generator. All three runs with one were cut off at 100 s, after 557 to 649, and why they took longer is not known.
 
 | What | Figure | Goal |
 | --- | --- | --- |
