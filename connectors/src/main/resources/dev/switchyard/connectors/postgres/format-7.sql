@@ -16,7 +16,9 @@ CREATE TABLE level_feed (
     source text NOT NULL,
     until timestamptz NOT NULL,
     position bigint NOT NULL,
-    restatements bigint NOT NULL
+    restatements bigint NOT NULL,
+    -- Events or corrections from then on were lost, so a level that has had no event since may be wrong.
+    in_doubt_from timestamptz
 );
 
 -- The values of distinct meters in each sealed window, adjustments included.
@@ -147,6 +149,7 @@ DECLARE
     past timestamptz;
     tiled_from timestamptz;
     tiled_until timestamptz;
+    in_doubt timestamptz := (SELECT min(in_doubt_from) FROM level_feed);
     tiles text := 'false';
     tile CONSTANT text := ' OR (window_s = %s AND window_start >= %L AND window_start < %L)';
 BEGIN
@@ -164,6 +167,10 @@ BEGIN
     END LOOP;
     IF (tiled_from, tiled_until) IS DISTINCT FROM (since, until) THEN
         RAISE EXCEPTION 'the period from % to % does not consist of whole windows that the sink copies', since, until;
+    END IF;
+    IF in_doubt < until THEN
+        RAISE WARNING 'events or corrections from % on were lost, so a level that has had no event since may be wrong', in_doubt
+        USING HINT = 'A tenant''s usage has levels_in_doubt if that concerns it.';
     END IF;
     RETURN QUERY EXECUTE format($query$
         SELECT tenant COLLATE "default", meter COLLATE "default", aggregate, dimensions, count, sum, without_value,

@@ -5,6 +5,7 @@ import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.rows.LevelTotals;
 import dev.switchyard.core.rows.RowReader;
@@ -13,7 +14,9 @@ import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,6 +59,27 @@ public final class LevelHistory {
 
     static long sealDelayS(Settings settings) {
         return Math.max(settings.latenessS(), settings.graceS()) + 1;
+    }
+
+    /** The start of the first window that may lack a level's change, through a flaw or a lost cluster; null if none does. */
+    public @Nullable Instant inDoubtFrom(List<Flaw> flaws) {
+        long firstS = areDefinedFromFounding() ? 0 : sinceS();
+        Stream<Window> lost = IntStream.range(1, eras.size())
+                .filter(next ->
+                        eras.get(next).completeFromS() != eras.get(next - 1).completeFromS())
+                .mapToObj(next -> {
+                    Era old = eras.get(next - 1);
+                    long unsealedS = Window.containing(
+                                    settings.smallestS(),
+                                    Math.min(old.timeS(), old.sealedThroughS()) - sealDelayS(settings))
+                            .startS();
+                    return new Window(eras.get(next).completeFromS() - unsealedS, unsealedS);
+                });
+        return Stream.concat(lost, flaws.stream().map(flaw -> flaw.cells().span()))
+                .filter(span -> span.endS() > firstS)
+                .map(span -> Instant.ofEpochSecond(Math.max(firstS, span.startS())))
+                .min(Comparator.naturalOrder())
+                .orElse(null);
     }
 
     /** Then a backfill can set one at any earlier time. */
