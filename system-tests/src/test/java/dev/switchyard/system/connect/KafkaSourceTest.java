@@ -50,6 +50,8 @@ class KafkaSourceTest {
     static void startBroker(@TempDir Path dir) throws Exception {
         System.setProperty("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
         broker = Broker.start(CHILDREN, dir);
+        // One test makes no topic, and so would not wait for the broker.
+        broker.admin().listTopics().names().get();
         producer = broker.producer(Map.of());
         config = Files.writeString(
                 dir.resolve("source.properties"),
