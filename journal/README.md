@@ -30,10 +30,12 @@ written before any code.
 | | [A node's start](node-start.md) | Where do its fixed seconds go? |
 | | [Failover](failover.md) | How is a leader replaced sooner, and handed back gently? |
 | | [Small nodes](small-nodes.md) | Who waits under overload, and how long is a leader's silence borne? |
+| | [Small nodes again](cold-and-flooded.md) | What did a silent node, a flood and cold code still cost? |
 | Control | [Control order](control-order.md) | One order of ticks and epochs, or a two-phase handoff? |
 | | [Changing control's rules](changing-controls-rules.md) | How does a rule change without changing what old entries did? |
 | | [Control logs results](control-logs-results.md) | How does a replay stop depending on the rules? |
 | | [A cluster version](cluster-version.md) | How do two releases run side by side? |
+| | [Conversion](conversion.md) | How is the data of 0.1 to 0.4 converted once, and what still is not? |
 | | [Hour ownership](hour-ownership.md) | One rule for every size, or hours as sums of minutes? |
 | | [Log time](log-time.md) | What is the time when one clock is wrong, or all jump? |
 | | [A dead node's name](dead-name.md) | Why did DNS stop acks? |
@@ -45,6 +47,8 @@ written before any code.
 | Ramps | [Bucket choice](bucket-choice.md) | Which buckets make 1% of the events? |
 | | [Ramp guard](ramp-guard.md) | When is a candidate bad, and its machine not to blame? |
 | | [Guarded sealing](guarded-sealing.md) | How does a bad version never reach an invoice, and what does that cost? |
+| | [Price ramps](price-ramps.md) | How is a change that is meant to alter totals guarded and timed? |
+| | [Stateful jobs](stateful-jobs.md) | How is a job that keeps state caught? |
 | | [Splitting logs](splitting-logs.md) | How does a cluster get more logs while it runs, and forget no identity? |
 | | [Growth, measured](growth-measured.md) | What do 3, 12 and 48 machines hold, founded or grown, and what broke? |
 | | [Lanes and cursors](lanes-and-cursors.md) | How does a shadow or a standby never hold a window up? |
@@ -52,6 +56,7 @@ written before any code.
 | | [Event columns](event-columns.md) | In what form does an event go from JSON to the log and to a job? |
 | | [The second scan](second-scan.md) | Should a leader scan `data` again, and a follower hash again? |
 | | [One scan](one-scan.md) | How is an event read once in any spelling, and what must stay on a leader's thread? |
+| | [Packing at the gateway](packing-at-the-gateway.md) | How much of a leader's work can a gateway do? |
 | | [Misread input](misread-input.md) | Where is an amount looked for, and where are a client's bytes judged? |
 | | [Parked events](parked-events.md) | How do events from fast clocks take bounded memory? |
 | | [Refusals](refusals.md) | How does a refused event outlive the node that refused it? |
@@ -69,6 +74,8 @@ written before any code.
 | | [Memory limit](memory-limit.md) | What happens when identities do not fit? |
 | | [Connection rush](connection-rush.md) | How does a node stay reachable while thousands connect? |
 | | [Relay](relay.md) | How does a gateway avoid calling 1,000 leaders? |
+| | [A fixed grid](grid.md) | How do calls grow only with the square root of the cluster? |
+| | [12 and 48 machines](real-network.md) | What does each hold, with one distribution of tenants? |
 | | [Commit schedule](commit-schedule.md) | When do workers send rows to the ledger? |
 | Speed | [Cost per event](cost-per-event.md) | What halved the baseline's cost, and what did not? |
 | | [Real traffic](real-traffic.md) | What does Meterline's load cost now, and why is it not six times cheaper? |
@@ -77,10 +84,12 @@ written before any code.
 | | [Compilers](compilers.md) | Why did compiling take a ninth of the CPU, and what suits one core? |
 | | [Client data](client-data.md) | How does the Java client write `data` without garbage? |
 | | [Tenant spread](tenant-spread.md) | Over how many partitions does a tenant spread? |
-| | [A wider spread](wider-spread.md) | What would it take to spread the largest tenants further? |
+| | [A wider spread](wider-spread.md) | How do the largest tenants spread further, and forget no identity? |
 | | [One loop](one-loop.md) | How many threads does a request need, and when do they wake? |
 | | [Batch delay](batch-delay.md) | How long does a leader gather events? |
 | | [A beat of 10 ms](quick-beat.md) | What do quick acks cost, and is one log better than three? |
+| | [An entry's cost](entry-cost.md) | What is paid whatever the rate, and what would one log save? |
+| | [Other interfaces](other-interfaces.md) | What do `send`, Kafka, `export` and the sink cost beside 0.4? |
 | | [Pauses](pauses.md) | Which collector, and which settings? |
 | Totals | [Ledger reads](ledger-reads.md) | What do linearizable reads cost, and what bounds the ledger's memory? |
 | | [Quick reads](quick-reads.md) | How is a leader confirmed with no extra round trip? |
@@ -96,12 +105,15 @@ written before any code.
 | | [Ledger shards](ledger-shards.md) | How are rows divided while a window keeps one version? |
 | | [Adjustments](adjustments.md) | How is a sealed window corrected exactly once? |
 | | [Revisions](revisions.md) | How far can one model replace the special cases of correcting? |
+| | [Levels](levels.md) | How is what runs billed, with no state to move in a ramp? |
+| | [The archive](archive.md) | How does one layout serve disputes, repairs and a restore? |
 | Around it | [Local cluster](local-cluster.md) | How does `up` found once, and know its processes? |
 | | [Kubernetes](kubernetes.md) | What holds a rolling update until a node has caught up? |
 | | [Kafka redelivery](kafka-redelivery.md) | Did a dead letter's event count after all? |
 | | [Sending damaged files](sending-damaged-files.md) | Should `send` salvage events? |
 | | [PostgreSQL sink](postgres-sink.md) | How does it keep up, and outlive a frozen copy? |
 | | [Period export](period-export.md) | How is a month added up in bounded memory? |
+| | [Charts](console-charts.md) | Where does the console's history come from? |
 | Reference | [Internals](internals.md) | What are the timers, files and internal limits of release 0.3? |
 | | [Test tools](test-tools.md) | What do the simulator, `chaos` and `bench` vary and check? |
 | Evidence | [Bugs](bugs) | For each bug since release 0.3: who found it, why it happened, and which test shows the fix? |
