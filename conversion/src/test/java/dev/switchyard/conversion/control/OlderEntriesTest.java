@@ -3,6 +3,7 @@ package dev.switchyard.conversion.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Config;
@@ -23,6 +24,7 @@ import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Settings;
 import java.util.HashMap;
@@ -272,6 +274,47 @@ class OlderEntriesTest {
         assertThat(state.trail(Long.MAX_VALUE, 2))
                 .extracting(TrailEntry::action)
                 .containsExactly("ramp_start", "void");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRepairBeginsAgainFromItsGuardsLogOnlyForAnEntryThatKnowsOfTheLog(boolean knows) {
+        order(new Command.SetRetention(0L, Map.of()), true);
+        order(PLAN, true);
+        oldStep(true);
+        ObjectNode guard = Json.MAPPER.valueToTree(newest().guard());
+        guard.remove(List.of("by_member", "bounds"));
+        tick(START_S + 120);
+        order(new Command.Rollback(), true);
+        old("upgrade", Map.of());
+        for (String version : List.of("v2", "v1")) {
+            Outcome patched = order(new Command.Patch(version, null, Map.of("scale", "2"), null), true);
+            Map<String, Object> build =
+                    Map.of("version", version, "build", patched.reply().path("build"));
+            old("loaded", build);
+            old("fence", build);
+        }
+        Map<String, Long> sealedS = Map.of("v1", state.timeS(), "v2", state.timeS());
+        old(
+                "repair",
+                Map.of(
+                        "revision",
+                        revision(),
+                        "guard",
+                        guard,
+                        "reason",
+                        "",
+                        "sealed_s",
+                        sealedS,
+                        "holds_copies",
+                        true));
+
+        Map<String, Object> replace =
+                new HashMap<>(Map.of("revision", revision(), "version", "v2", "sealed_s", Map.of()));
+        replace.put("log_after_s", knows ? 0 : null);
+        old("replace", replace);
+
+        assertThat(newest().order().kind()).isEqualTo(knows ? LedgerOrder.Kind.HOLD : LedgerOrder.Kind.REPLACE);
     }
 
     @Test

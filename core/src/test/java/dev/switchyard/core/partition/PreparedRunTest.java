@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class PreparedRunTest {
     private static final Settings SETTINGS = Settings.of(List.of(60L), 900, 300, 2, 1);
+    private static final int HEADER_BYTES = 64;
 
     @Test
     void theVerdictsAndTheLogAreTheSameWhoeverReadsARun() {
@@ -50,8 +51,10 @@ class PreparedRunTest {
                                 .codes()));
             }
 
-            history.add(HexFormat.of()
-                    .formatHex(admission.takeBatch(0, batch, 0, 0, null).copy()));
+            int mostBytes = admission.mostBytes();
+            Bytes entry = admission.takeBatch(0, batch, 0, 0, null);
+            assertThat(entry.length()).isLessThanOrEqualTo(mostBytes + HEADER_BYTES);
+            history.add(HexFormat.of().formatHex(entry.copy()));
             history.addAll(RandomEvents.listed(draft.fingerprints));
         }
         return history;

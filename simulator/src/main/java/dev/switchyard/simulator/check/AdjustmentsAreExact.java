@@ -114,10 +114,10 @@ public final class AdjustmentsAreExact {
                 && guard != null
                 && guard.equals(decisions.state().timeline().routing().guardOf(cell.window.startS()))
                 && guard.candidate().equals(owner)
-                && !guard.allowsShares()
+                && guard.tolerancePercent() == 0
                 && deployed.containsAll(Set.of(owner, guard.base()));
         if (guard != null && mustMatch) {
-            Predicate<Expected.Series> guarded = series -> !guard.expectDiff().contains(series.meter());
+            Predicate<Expected.Series> guarded = Recipes.mayDiffer(guard).negate();
             Violation.unless(
                     resultsOf(Set.of(guard.base()), usage).anyMatch(right -> agree(right, rows, guarded)),
                     "%s differ from the base's in a guarded window",

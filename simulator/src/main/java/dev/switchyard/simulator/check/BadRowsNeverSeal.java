@@ -49,8 +49,15 @@ final class BadRowsNeverSeal {
     }
 
     private static boolean isWithin(Bounds bounds, Expected.Sum base, Expected.Sum own) {
-        return bounds.allow(BigDecimal.valueOf(base.count()), BigDecimal.valueOf(own.count()))
-                && bounds.allow(Objects.requireNonNull(base.value()), Objects.requireNonNull(own.value()));
+        return isWithin(bounds, BigDecimal.valueOf(base.count()), BigDecimal.valueOf(own.count()))
+                && isWithin(bounds, Objects.requireNonNull(base.value()), Objects.requireNonNull(own.value()));
+    }
+
+    /** Not {@link Bounds#allow}, which is what this checks. */
+    private static boolean isWithin(Bounds bounds, BigDecimal base, BigDecimal own) {
+        int toOneEnd = own.compareTo(base.add(base.multiply(bounds.least()).movePointLeft(2)));
+        int toOtherEnd = own.compareTo(base.add(base.multiply(bounds.most()).movePointLeft(2)));
+        return own.compareTo(base) == 0 || toOneEnd * toOtherEnd <= 0;
     }
 
     /** A period unites its windows' members, so under a tolerance it matters which they are, and not just how many. */

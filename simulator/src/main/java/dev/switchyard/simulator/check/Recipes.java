@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Which builds may bill a backfill into a window that has not been restated, by the manual's rules and control's log alone. */
@@ -38,13 +39,17 @@ record Recipes(Decisions decisions) {
         Outcomes base = billed(event, decisions.builds.jobsOf(guard.base(), null));
         Outcomes either = base.or(billed(event, own));
         if (decisions.builds.guardOf(epoch) == null
-                || guard.allowsShares()
+                || guard.tolerancePercent() > 0
                 || isRetired(guard.base())
                 || isRetired(owner)) {
             return either;
         }
-        return base.where(series -> !guard.expectDiff().contains(series.meter()))
-                .plus(either.where(series -> guard.expectDiff().contains(series.meter())));
+        return base.where(mayDiffer(guard).negate()).plus(either.where(mayDiffer(guard)));
+    }
+
+    static Predicate<Expected.Series> mayDiffer(GuardTerms guard) {
+        return series ->
+                guard.expectDiff().contains(series.meter()) || guard.bounds().containsKey(series.meter());
     }
 
     /** Those that may have computed the tenant's events that came in time. */
