@@ -8,6 +8,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { browser, call, command, page, press, problems, sees, token, url, withReply, withStatus } from "./browser.js";
 
 const otherNodes = process.argv.slice(4).map(Number);
+const DAY_MS = 86_400_000;
 const TENANTS = Array.from({ length: 9 }, (_, i) => `<img src=x> tenant ${i}`);
 
 const send = (tenants, type, value, time = new Date()) => call("/v1/events", tenants.map((subject) =>
@@ -22,10 +23,19 @@ async function lookUp(tenant) {
   await sees("#usage", `Tenant “${tenant}”`);
 }
 
-async function finalByVersion(time) {
+/** On a slow machine, the meter comes in an amendment. */
+async function versionsOnceItHas(meter, time) {
   const path = `/v1/windows/2s/${new Date(time - (time % 2000)).toISOString()}`;
   await call(`${path}?wait=60s`);
-  return call(`${path}/by-version`);
+  for (let tries = 0; ; tries++, await sleep(200)) {
+    const { versions } = await call(`${path}/by-version`);
+    if (tries === 150 || versions.some(({ sums }) => meter in sums)) return versions;
+  }
+}
+
+async function avoidMidnight() {
+  const leftMs = DAY_MS - (Date.now() % DAY_MS);
+  if (leftMs < 90_000) await sleep(leftMs + 1000);
 }
 
 async function whileSending(action) {
@@ -50,11 +60,12 @@ test("the difference that ends a ramp is shown under each version's name", () =>
   await startRamp("v2", { expect_diff: ["storage"] });
   await sees("#ramp", "at 100%");
   const { ramp } = await call("/v1/status");
-  await sleep(Math.max(0, Date.parse(ramp.steps[0].at) - Date.now()));
-  const time = new Date();
+  const stepMs = Date.parse(ramp.steps[0].at);
+  await sleep(Math.max(0, stepMs - Date.now()));
+  const time = new Date(Math.max(stepMs, Date.now())); // A timer may fire a little early by the wall clock.
   await send(TENANTS, "storage", 1, time);
   await send(["culprit"], "egress", 7, time);
-  const { versions } = await finalByVersion(time);
+  const versions = await versionsOnceItHas("egress", time);
   assert.deepEqual(versions.map(({ version, sums }) => [version, Object.keys(sums)]), [["v2", ["egress", "storage"]]]);
   await sees("#ramp", "Rolled back");
   await sleep(3000);
@@ -88,6 +99,7 @@ test("charts show each version's totals, the rate and the acks", () => whileSend
 }));
 
 test("a tenant's day and month are added up, and its windows are charted", async () => {
+  await avoidMidnight();
   await send(["twice", "twice"], "calls", 2121);
   await lookUp("twice");
   await page.locator("#period-totals", { hasText: /Today.*4,242.*This month.*4,242/ }).waitFor({ timeout: 60_000 });

@@ -88,14 +88,16 @@ class ExpectedDiffTest {
     @Order(3)
     void aPriceOutsideItsBoundsIsRolledBackAndNeverSeals() {
         CLUSTER.done("deploy", "v3", "--jar", CLUSTER.jar(Discount.class));
-        Window large = bills.rampUntilItOwnsALargeWindow("v3", "--expect-diff", "storage=-50%..0%");
+        Window large = bills.rampUntilItOwnsALargeWindow(
+                "v3", "--expect-diff", "storage=-50%..0%", "--expect-diff", "egress=-50%..0%");
         bills.send(1, "storage", start(large), Map.of("value", 100));
         bills.awaitFinal(GuardedBills.firstSmall(large), "v3: 50");
         assertThat(CLUSTER.status().ramp().phase()).isEqualTo(Phase.RAMPING);
 
-        bills.send(1, "storage", start(large).plusSeconds(6), Map.of("value", 2, "unit", "kB"));
+        // With a meter of its own, it differs by as much in whichever size the guard compares first.
+        bills.send(1, "egress", start(large).plusSeconds(6), Map.of("value", 2, "unit", "kB"));
         bills.awaitPhase(Phase.ROLLED_BACK);
-        assertThat(CLUSTER.status().ramp().reason()).contains("meter storage", "99900%");
+        assertThat(CLUSTER.status().ramp().reason()).contains("meter egress", "99900%");
         assertThat(bill(bills.awaitSealed(large))).isEqualTo("v3: 102");
     }
 }

@@ -37,7 +37,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("long")
 class HostileJobsTest {
-    private static final int MACHINES = 101;
+    /** Each shows the state with a chance of a twelfth: its events must meet in one log, and only the second be sampled. */
+    private static final int MACHINES = 301;
 
     @RegisterExtension
     static final TestCluster CLUSTER = TestCluster.small();
@@ -240,6 +241,8 @@ class HostileJobsTest {
             return CLUSTER.done("status").path("ramp").path("reason").asText().contains("keeps state");
         });
         CLUSTER.done("patch", "v3", "--like", "stock");
+        // These machines must not share a window with another test's, or meet its build.
+        finalTotals("machines", runMachines());
         await("nothing is stuck", () -> !CLUSTER.run("status").stdout().contains("STUCK"));
     }
 
