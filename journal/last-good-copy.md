@@ -40,3 +40,9 @@ and reports it to its peers' gates. Any leader that Raft could rightly elect has
 Comparing the log with the ledger's cursors was the first idea. But a new leader must take events while the ledger is down, and its first ticks erase the evidence. The mark also covers
 control and the ledger, and entries that no worker has read. It does not cover the last second, or the last half minute before a power cut, since it is not synced.
 That breaks no promise: two disks of one group that lose entries are already past what is survived. To cover it, each acknowledgement would need a second sync, to a file on the same disks.
+
+## What an operator sees when every current snapshot is damaged
+
+Every file is kept, and the nodes stay up. If only sealed history or identities are damaged, the group goes on, and a call that meets the damage gets 503
+until another replica leads. Otherwise the group stops, as the ledger does if it cannot read its adjustments or newest windows. A stopped ledger refuses
+no events, but gives no reads and no backup. Replicas mend sealed windows from each other, given room for three more copies.

@@ -2,7 +2,7 @@
 
 **Problem.** The aim is 20M events/s for 400,000 tenants on 1,000 machines, half through HTTP, with ack p99 under 500 ms and windows final within
 1 s. Release 0.2 had held the rate with small events through the Java client, and HTTP had failed. **This run missed too.** The figures are in
-[scaling](../docs/scaling.md#960-machines). [intervals.csv](thousand-machines/intervals.csv) has each 10 s, with the worst of the senders, and
+[scaling](earlier-scaling.md#960-machines). [intervals.csv](thousand-machines/intervals.csv) has each 10 s, with the worst of the senders, and
 [machines.csv](thousand-machines/machines.csv) each machine's speed, use and steal. The samples of the last load end before its last step.
 The six machines that held control and the ledger's root had three cores. Windows were `15s,1m`, nodes ran with `-Xms1g -Xmx1g -XX:+AlwaysPreTouch -XX:TieredStopAtLevel=1`, and 24 other machines sent.
 

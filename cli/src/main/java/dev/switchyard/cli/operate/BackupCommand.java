@@ -32,6 +32,14 @@ import picocli.CommandLine.Parameters;
         description = {
             "Save every sealed window and adjustment to a file, while the cluster runs.",
             "If the file is an earlier backup of this cluster, only what was sealed since is fetched."
+        },
+        footer = {
+            "%nIt needs a token that may read all tenants, or an operator's for --close. It drops the"
+                    + " windows that have expired since an earlier backup, and never overwrites another cluster's"
+                    + " file. It is refused if a log stays down for 30 s.",
+            "%nWith --close, if the late list has events, has dropped any or cannot be read, it exits 3"
+                    + " with the cluster closed. Run `late bill` and `backup` again, or add --drop-late to both"
+                    + " `backup` and `restore` to give those events up."
         })
 public final class BackupCommand extends ClusterCommand {
     private static final Duration RECHECK = Duration.ofSeconds(1);

@@ -17,6 +17,11 @@ import picocli.CommandLine.Option;
         description = {
             "Bill the listed late events as adjustments, each exactly once, and take them off the list.",
             "It exits 0 only if none is left unbilled. An event that may have counted stays listed."
+        },
+        footer = {
+            "%nIt exits 3 if any event may have counted, if any was dropped from the list, or if two nodes"
+                    + " are missing. Once you have seen to the first two, add --give-up with the number that it"
+                    + " printed."
         })
 final class LateBillCommand extends ClusterCommand {
     /** A leader may have to index its list first, and walks over the billed events too. */

@@ -43,6 +43,13 @@ import picocli.CommandLine.Parameters;
         description = {
             "Load a backup or an archive into a new cluster that was founded with --await-restore.",
             "Run again, it goes on where it stopped."
+        },
+        footer = {
+            "%nIf the old cluster's log time had jumped into the future, a backup's windows that were not"
+                    + " yet due to seal are left out, and named. If release 0.3.0 took the backup during a"
+                    + " recompute, the windows of that are incomplete for good.",
+            "%nA file from `backup --close` has 12 bytes for each identity. In a cluster with other --logs,"
+                    + " --partitions or --spread, they can take several times the room."
         })
 public final class RestoreCommand extends ClusterCommand {
     /** More than the log times of two sound clusters differ by. */

@@ -32,6 +32,15 @@ import picocli.CommandLine.Parameters;
         description = {
             "Run one node in the foreground.",
             "It listens on three ports in a row: HTTP, Java clients and other nodes."
+        },
+        footer = {
+            "%nTo shorten later starts, it stores 60 MB of classes in CACHE_DIRECTORY, or else lib/."
+                    + " That file may be deleted at any time.",
+            "%nOpen files: under a low `ulimit -n` it keeps a quarter for its files and peers, or 512 and"
+                    + " 32 for each replica if that is more, and closes the connections of clients beyond the rest."
+                    + " That leaves 352 under a limit of 1,024 in a cluster of three. It starts no worker while"
+                    + " fewer than 32 descriptors are free, which `status` says. If they run out in the middle of a"
+                    + " start, it exits with status 70."
         })
 public final class NodeCommand implements Subcommand {
     private static final Logger LOG = LoggerFactory.getLogger(NodeCommand.class);

@@ -17,7 +17,18 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "send",
         description = "Send a file of CloudEvents: JSON or JSON Lines, gzipped or not.",
-        footer = "%nExit codes: 0 all counted, 1 some refused (the rest counted), 3 some unknown (run it again).")
+        footer = {
+            "%nWith one event a line, each line that is strict JSON is sent once its line feed comes. A"
+                    + " broken line costs no other, unless that one seems to be a value inside it. A pipe's"
+                    + " unindented first line does not wait for a second.",
+            "%nAn array, or objects of many lines, is sent once it has ended, and only if all of it is"
+                    + " valid. It needs room in the temporary folder.",
+            "%nGzipped input is read through first, and only the parts whose checksum is right are sent."
+                    + " From a pipe it needs that room too.",
+            "%nAn event with no verdict after a minute is unknown. Duplicates that this command's own"
+                    + " retries may have made are reported as retried.",
+            "%nExit codes: 0 all counted, 1 some refused (the rest counted), 3 some unknown (run it again)."
+        })
 public final class SendCommand implements Subcommand {
     @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
     private Path file = Path.of("");

@@ -27,7 +27,27 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "kafka", description = "Read CloudEvents from Kafka, until stopped. Run more copies to share the work.")
+@Command(
+        name = "kafka",
+        description = "Read CloudEvents from Kafka, until stopped. Run more copies to share the work.",
+        footer = {
+            "%nOffsets: enable.auto.commit, isolation.level and acks cannot be changed, since exact counts"
+                    + " rest on them. auto.offset.reset can skip history, but only when the group first meets a"
+                    + " topic.",
+            "%nGaps: after a kill, the first records of a gap may have counted. A topic that was deleted"
+                    + " and made again is a gap too, and is then read from its start. The check for compaction runs"
+                    + " every 10 s.",
+            "%nBookmarks: offsets are copied within a minute to a compacted topic of one partition. Without"
+                    + " the rights to it the source warns, and a group that has no offsets starts only if that"
+                    + " passes over no record. Such a group looks in every topic named *.bookmarks, so it may not"
+                    + " start while one of those is out of reach. If you change the first topic or --dead-letters,"
+                    + " let the source still read its old bookmarks.",
+            "%nDead letters: their topic is made whenever it is missing, with cleanup.policy=delete and as"
+                    + " many replicas as the first topic.",
+            "%nMemory: with the default heap, other partitions pause for about 2 s for every 85 that begin"
+                    + " to wait for a tenant. If a record without a value can have over 64 KiB of headers, lower"
+                    + " max.poll.records."
+        })
 public final class KafkaCommand implements Callable<Integer> {
     /** Giving up would gain nothing: the events could only be read and sent again. */
     private static final Duration NEVER = Duration.ofDays(365);

@@ -11,7 +11,20 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "postgres", description = "Copy final windows, amendments and adjustments to PostgreSQL tables.")
+@Command(
+        name = "postgres",
+        description = "Copy final windows, amendments and adjustments to PostgreSQL tables.",
+        footer = {
+            "%nIt takes psql's or JDBC's parameters, variables such as PGSSLMODE, and the certificates in"
+                    + " ~/.postgresql, and refuses by name what it cannot honour. If an upgrade adds to published"
+                    + " tables, it prints what a logical subscriber needs.",
+            "%nIn --window, write months as days. A size that you leave out later keeps its rows in the"
+                    + " tables, but leaves the view.",
+            "%nAfter a backfill, a tenant whose rows pass a 128th of the heap is merged in the temporary"
+                    + " folder, which needs room for them.",
+            "%nEach million windows in the table missed add about 0.1 s to queries of adjusted_totals for"
+                    + " their size, and over 50 million fail them all."
+        })
 public final class PostgresCommand implements Callable<Integer> {
     @Option(
             names = "--database",
