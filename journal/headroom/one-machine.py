@@ -12,7 +12,7 @@ here = os.path.dirname(os.path.abspath(__file__))
 build, kind, folder, first_core = os.path.realpath(sys.argv[1]), sys.argv[2], os.path.abspath(sys.argv[3]), int(sys.argv[4])
 timetable = [line.split() for line in open(sys.argv[5] if sys.argv[5:] else here + '/one-machine.timetable') if line[0] != '#']
 cluster, logs = folder + '/cluster', folder + '/logs'
-IPS = ['10.77.0.%d' % n for n in range(1, 10)]
+IPS = ['10.99.0.%d' % n for n in range(1, 10)]
 
 
 def sh(command):
@@ -141,7 +141,7 @@ os.sched_setaffinity(0, range(first_core + 9, first_core + 12))
 os.makedirs(cluster)
 os.chdir(cluster)
 sh(f'''set -e; for own in /run/netns /tmp/hsperfdata_root; do mkdir -p $own; mount -t tmpfs none $own; done
-    ip link set lo up; ip link add lan up type bridge; ip addr add 10.77.0.100/24 dev lan
+    ip link set lo up; ip link add lan up type bridge; ip addr add 10.99.0.100/24 dev lan
     gcc -O2 -shared -fPIC -o machine.so {here}/machine.c; ln -s {os.environ.get('CLIENTS', build)} home; echo {kind} > kind
     {build}/bin/switchyard init {' '.join('n%d=%s:13000' % (n + 1, ip) for n, ip in enumerate(IPS))} --partitions 18 --windows 5s,30s --lateness 90s \
         --retain-log 180s {'--ledger-shards 3' * (kind == 'shards')} --json | grep -o 'sy_[A-Za-z0-9_-]*' > token
