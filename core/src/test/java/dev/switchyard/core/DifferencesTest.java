@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.reply.Differences;
+import dev.switchyard.core.rows.LevelChange;
 import dev.switchyard.core.rows.RowKey;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.timeline.Bounds;
@@ -138,6 +139,21 @@ class DifferencesTest {
 
         assertThat(forbiddenUnderADiscount("cpu", base, twice)).containsOnly(1);
         assertThat(forbiddenUnderADiscount("cpu", base, new RowTable())).containsOnly(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noShareAllowsALevelsStopToBeMissed(boolean bounded) {
+        Map<String, Bounds> bounds = bounded ? Map.of("cpu", Bounds.parse("-100%..0%")) : Map.of();
+        GuardTerms guard = new GuardTerms(2, "v2", "v1", 100, List.of(), bounds, true, true);
+        Epoch epoch = new Epoch(2, 0, Map.of("v2", BucketSet.ALL), Map.of(), guard, null, null);
+        RowTable base = new RowTable();
+        Bytes stop = new RowKey("cpu", Aggregate.LEVEL, new TreeMap<>(), LevelChange.member(5, 0, "vm")).seriesOf("t");
+        base.add(stop.array(), stop.offset(), stop.length(), 1, new Amount().set(0, 0));
+
+        assertThat(Differences.between(new Window(60, 0), epoch, "v1", 62, new RowTable(), base, 1)
+                        .forbidden())
+                .isOne();
     }
 
     /** Under the guard, and in shadow. The tolerance is for the other meters, and must not widen the bounds. */

@@ -30,6 +30,8 @@ final class Members {
             LEFT JOIN member_windows USING (window_s, window_start)
             WHERE coalesce(position, -1) < needed""";
 
+    private static final String SEALED = "SELECT 1 FROM windows WHERE window_s = ? AND window_start = ? AND sealed";
+
     private static final String TENANTS = """
             SELECT DISTINCT tenant FROM (
                 SELECT window_s, window_start, tenant, aggregate FROM totals
@@ -66,12 +68,15 @@ final class Members {
     /** A window that the cluster no longer has gets no members, so {@code period_totals} refuses its distinct counts. */
     private void store(Window window, long throughPosition, SumOnDisk rows) throws IOException {
         Instant start = Instant.ofEpochSecond(window.startS());
+        // A backfill can be copied before its window has sealed. The schema then does not know all of the tenants.
+        boolean allKnown = !sql.query(SEALED, window.sizeS(), start).isEmpty();
         List<String> tenants = sql.query(TENANTS, window.sizeS(), start, MOST_NAMED_TENANTS + 1).stream()
                 .map(Staging::unescape)
                 .toList();
         sql.commit();
         try {
-            for (String some : WindowLevels.selections(tenants.size() > MOST_NAMED_TENANTS ? null : tenants)) {
+            for (String some :
+                    WindowLevels.selections(allKnown && tenants.size() <= MOST_NAMED_TENANTS ? tenants : null)) {
                 rows.add(
                         api,
                         ClusterApi.path(window) + "/adjusted-rows?without_levels=true&through=" + throughPosition + "&"

@@ -20,10 +20,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's {@code restate}: which windows it takes, whether it may, and what it reports. */
 public record Restatement(RestateHost node, String version, Build build) {
+    /** Over two years of hours. */
+    private static final int WINDOWS_SEARCHED_FOR_LEVELS = 20_000;
+
     /** @param sentS a log time from no later than the sending of the request */
     public RestateReport run(Target asked, boolean dryRun, long sentS) {
         Settings settings = node.settings();
@@ -64,9 +68,18 @@ public record Restatement(RestateHost node, String version, Build build) {
         String tenant = target.tenant();
         return tenant != null
                 && !cut.unfinished().meets(cells)
-                && cells.runs().stream()
+                && Stream.concat(cells.runs().stream(), whereLevelsBegan(target))
                         .sorted(Comparator.comparingLong(WindowRun::count))
                         .noneMatch(run -> hasRows(run, Selection.of(tenant), cut));
+    }
+
+    /** A level bills a tenant in windows that have no row of it. */
+    private Stream<WindowRun> whereLevelsBegan(Target target) {
+        long sizeS = node.settings().largestS();
+        long toS = Window.containing(sizeS, target.fromS() - 1).endS();
+        return node.timeline().routing().epochs().stream().anyMatch(epoch -> epoch.levels() != null)
+                ? Stream.of(new WindowRun(sizeS, toS - WINDOWS_SEARCHED_FOR_LEVELS * sizeS, toS))
+                : Stream.empty();
     }
 
     private boolean hasRows(WindowRun run, Selection rows, Cut cut) {

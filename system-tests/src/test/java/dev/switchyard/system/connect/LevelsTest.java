@@ -69,9 +69,38 @@ class LevelsTest {
             assertBilled(postgres, to.minusSeconds(6), to, "vcpu_seconds asia 6000");
 
             // That window has no event, so only the fact that v1 does not define the level changes.
+            assertThat(CLUSTER.run("restate", "--from", to.minusSeconds(4), "--to", to, "--with", "v1", "--dry-run")
+                            .stderr())
+                    .contains("level of vcpu_seconds");
             CLUSTER.done("restate", "--from", to.minusSeconds(4), "--to", to, "--with", "v1");
             assertBilled(postgres, to.minusSeconds(6), to, "vcpu_seconds asia 2000");
+            CLUSTER.done("restate", "--from", to.minusSeconds(4), "--to", to, "--with", "v3", "--tenant", "acme");
+            assertBilled(postgres, to.minusSeconds(6), to, "vcpu_seconds asia 6000");
+
+            assertThatABackfillAheadOfItsWindowHidesNoMembers(postgres);
         }
+    }
+
+    /** The sink may copy a backfill just before its window seals. Taking the window out of the schema stands in for that moment. */
+    private void assertThatABackfillAheadOfItsWindowHidesNoMembers(Postgres postgres) throws IOException {
+        Instant start = Instant.ofEpochSecond(
+                Window.containing(4, CLUSTER.status().logTime().getEpochSecond())
+                        .endS());
+        awaitLogTime(start.plusSeconds(2));
+        send("punctual", start.plusSeconds(3), "own", "eu", 0);
+        assertThat(export(start, start.plusSeconds(4))).as("sealed").isNotEmpty();
+        send(start, "late", "eu", 0);
+        assertThat(export(start, start.plusSeconds(4))).isNotEmpty();
+        CLUSTER.done("sink", "postgres", "--database", postgres.url(), "--once");
+        String window = " WHERE window_s = 4 AND window_start = '" + start + "'";
+        for (String table : List.of("members", "member_windows", "totals", "windows")) {
+            postgres.sql("DELETE FROM switchyard." + table + window);
+        }
+
+        CLUSTER.done("sink", "postgres", "--database", postgres.url(), "--once");
+
+        assertThat(postgres.sql("SELECT tenant FROM switchyard.members" + window))
+                .containsExactlyInAnyOrder("acme", "punctual");
     }
 
     /** Returns the start of the first large window that the command governs, once that has opened. */
@@ -91,8 +120,12 @@ class LevelsTest {
     }
 
     private void send(Instant time, String vm, String region, int vcpus) throws IOException {
+        send("acme", time, vm, region, vcpus);
+    }
+
+    private void send(String tenant, Instant time, String vm, String region, int vcpus) throws IOException {
         String event = Events.json(
-                "acme", "vm", ++sent, time, "%d,\"vm\":\"%s\",\"region\":\"%s\"".formatted(vcpus, vm, region));
+                tenant, "vm", ++sent, time, "%d,\"vm\":\"%s\",\"region\":\"%s\"".formatted(vcpus, vm, region));
         CLUSTER.done("send", "--backfill", Files.writeString(CLUSTER.dir().resolve("event.json"), event));
     }
 

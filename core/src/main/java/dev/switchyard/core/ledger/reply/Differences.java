@@ -189,6 +189,13 @@ public final class Differences {
             allowed = areWithin(bounds, ownerCount, otherCount)
                     && (whole == null ? areWithin(bounds, ownerSum, otherSum) : areWithin(bounds, whole));
         }
+        // No share measures a change of a level that one side lacks: a missed stop bills for ever.
+        if (guard != null
+                && table.aggregate(row) == Aggregate.LEVEL
+                && table.key(row).member() != null
+                && (ownerRow == RowTable.ABSENT || otherRow == RowTable.ABSENT)) {
+            allowed = guard.expectDiff().contains(table.key(row).meter());
+        }
         forbidden += allowed ? 0 : 1;
         Comparison.Difference least = largest.size() < limit ? null : largest.peek();
         if (least != null
