@@ -10,6 +10,7 @@ import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Settings;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What a new cluster's control is given of a lost one's, so that the same builds own the same windows. */
 public final class RelivedControl {
@@ -85,7 +87,7 @@ public final class RelivedControl {
     }
 
     /** No order is given again, since each version's newest build computes all that is lived through. */
-    private static Epoch relived(Epoch epoch, Routing old, long relivedFromS, LongUnaryOperator renumbered) {
+    static Epoch relived(Epoch epoch, Routing old, long relivedFromS, LongUnaryOperator renumbered) {
         GuardTerms guard = epoch.guard();
         boolean waived = guard != null
                 && old.epochs().stream()
@@ -104,8 +106,16 @@ public final class RelivedControl {
                 null,
                 epoch.raisedVersion(),
                 false,
-                epoch.levels(),
+                relived(epoch.levels(), relivedFromS),
                 null);
+    }
+
+    /** The build that computes a window's rows must also say which levels it has. */
+    private static @Nullable LevelMeters relived(@Nullable LevelMeters levels, long relivedFromS) {
+        return levels == null
+                ? null
+                : new LevelMeters(
+                        levels.version(), levels.build(), Math.min(levels.fromS(), relivedFromS), levels.meters());
     }
 
     /** By the ids that a restored ledger's heads name. A file brought no builds, and its ids may come again, so those stay without. */

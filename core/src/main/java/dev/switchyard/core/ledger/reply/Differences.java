@@ -191,9 +191,8 @@ public final class Differences {
         }
         // No share measures a change of a level that one side lacks: a missed stop bills for ever.
         if (guard != null
-                && table.aggregate(row) == Aggregate.LEVEL
-                && table.key(row).member() != null
-                && (ownerRow == RowTable.ABSENT || otherRow == RowTable.ABSENT)) {
+                && (ownerRow == RowTable.ABSENT || otherRow == RowTable.ABSENT)
+                && changesLevel(table.key(row))) {
             allowed = guard.expectDiff().contains(table.key(row).meter());
         }
         forbidden += allowed ? 0 : 1;
@@ -219,6 +218,10 @@ public final class Differences {
         if (largest.size() > limit) {
             largest.remove();
         }
+    }
+
+    private static boolean changesLevel(RowKey key) {
+        return key.aggregate() == Aggregate.LEVEL && key.member() != null;
     }
 
     private boolean areWithin(Bounds bounds, BigDecimal owners, BigDecimal other) {
