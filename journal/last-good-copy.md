@@ -43,6 +43,6 @@ That breaks no promise: two disks of one group that lose entries are already pas
 
 ## What an operator sees when every current snapshot is damaged
 
-Every file is kept, and the nodes stay up. If only sealed history or identities are damaged, the group goes on, and a call that meets the damage gets 503
-until another replica leads. Otherwise the group stops, as the ledger does if it cannot read its adjustments or newest windows. A stopped ledger refuses
+Every file is kept, and the nodes stay up. If only sealed history or indexed identities are damaged, the group goes on, and a call that meets the damage gets 503
+until another replica leads. Otherwise the group stops, as the ledger does if it cannot read its adjustments or newest windows, and a log if the damaged identities have no index yet. A stopped ledger refuses
 no events, but gives no reads and no backup. Replicas mend sealed windows from each other, given room for three more copies.

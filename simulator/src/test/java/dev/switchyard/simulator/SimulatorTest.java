@@ -9,6 +9,7 @@ import dev.switchyard.simulator.world.World;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,15 @@ class SimulatorTest {
     @Tag("long")
     void everyPromiseHoldsInTheRestOfAThousandSeeds(int first) {
         assertThat(Simulator.run(first, 200, THREADS)).isEmpty();
+    }
+
+    /** An invoice with a level in doubt goes unchecked, so too much doubt would pass in silence. */
+    @Test
+    void levelsAreCheckedInManyOfSomeSeedsInvoices() {
+        assertThat(LongStream.rangeClosed(1, 50)
+                        .mapToObj(seed -> Simulation.of(seed, line -> {}).runAndMove(Simulator.TROUBLE_MS))
+                        .anyMatch(run -> run.referee.invoices.checkedLevels() >= 10))
+                .isTrue();
     }
 
     @Test
