@@ -190,7 +190,9 @@ public final class LevelHistory {
                     long firstS = Window.containing(run.sizeS(), unsealedS).startS();
                     return LongStream.concat(
                                     LongStream.iterate(
-                                            firstS, startS -> startS < old.timeS(), startS -> startS + run.sizeS()),
+                                            firstS,
+                                            startS -> startS < old.timeS(),
+                                            startS -> nextPartlyKeptS(new Window(run.sizeS(), startS), old)),
                                     LongStream.of(
                                             Math.max(sinceS, eras.get(next).completeFromS())))
                             .mapToObj(timeS -> Window.containing(run.sizeS(), timeS));
@@ -198,6 +200,13 @@ public final class LevelHistory {
                 .distinct()
                 .filter(window -> run.fromS() <= window.startS() && window.startS() < run.toS())
                 .filter(window -> window.startS() < eras.get(eraOf(window)).completeFromS());
+    }
+
+    /** A backup just after a long outage has any number of unsealed windows, of which it kept nothing. */
+    private long nextPartlyKeptS(Window window, Era old) {
+        return old.hadSealed(new Window(settings.smallestS(), window.startS()), settings)
+                ? window.endS()
+                : nextUnlikeS(window, old.timeS());
     }
 
     private static boolean changesLevel(AdjustmentBlock block, @Nullable String tenant) {
