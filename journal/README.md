@@ -130,3 +130,4 @@ written before any code.
 | | [Flink as a peer](flink-peer.md) | How was the peer tuned? |
 | | [The figures of release 0.2](release-0.2-figures.md) | What did the previous release measure, on one machine and on 940? |
 | | [The figures of releases 0.3 and 0.4](release-0.4-figures.md) | What did they measure? |
+| | [Earlier runs on many machines](earlier-scaling.md) | What did releases before 0.5 hold? |

@@ -9,3 +9,11 @@ Found at 80521c7c by testers, all models, on real processes. None has a committe
 ## After revisions and the new late list
 
 - Once, on an overloaded upgrade from 0.4, the ledger reopened with "its vote cannot be stored: NoSuchFileException", and recovered.
+
+## After levels and the wider spread
+
+- A late event that is backfilled after its tenant was spread further can stay in `late` until `late bill`. Totals are right.
+- Just after a tenant was spread, a healthy cluster once answered `unknown`.
+- `restate` warns when it will end levels, but its HTTP call does not.
+- Nothing limits a tenant's keys. An export of all tenants waits for a huge one.
+- A rebooted node waits for room on a peer whose full disk alone holds some entry.
