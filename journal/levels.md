@@ -68,7 +68,7 @@ took 20 to 410 ms meanwhile. An export of all tenants does wait for it. A cluste
 - **A backfill in a cluster's first seconds was read before the ledger knew of any level.** It now waits for that epoch.
 - **Four of 1,000 seeds had a wrong level after a flaw,** in a span that the flaw did not cover. That led to `levels_in_doubt`. The simulator's check passes over a key from a flawed window until its next event.
 
-**Still open.** The base computes a retired version's backfills. If it lacks one of that version's levels, such a backfill is `adjusted` and changes no level. `retire` only warns. The cure is to keep the retired build, as a restatement does.
+A retired version [still computes the levels that the base lacks](bugs/levels-of-a-retired-owner.md).
 
 ## Distinct counts in PostgreSQL
 

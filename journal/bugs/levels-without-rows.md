@@ -14,4 +14,4 @@ older code takes a window's rows for its whole bill, and a level bills without a
 **Left as it is.** An event that `where` passes over could end its key's level. But with `"where": {"resource": "cpu"}`, each report of a machine's memory would
 then end its CPU. So a bare `--expect-diff` still lets a narrower `where` strand machines, and the manual says to use a new name.
 
-**Tests.** `DifferencesTest`, `RelivedControlTest` and `LevelsTest`. `level_backfilled_after_retire.py` shows one that is open.
+**Tests.** `DifferencesTest`, `RelivedControlTest` and `LevelsTest`.

@@ -1,8 +1,10 @@
 package dev.switchyard.simulator;
 
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.ledger.LedgerState;
+import dev.switchyard.core.revision.AbsentOwners;
 import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.revision.Target;
 import dev.switchyard.core.revision.Unfinished;
@@ -17,6 +19,7 @@ import dev.switchyard.simulator.node.LedgerReplica;
 import dev.switchyard.simulator.world.World;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -56,6 +59,7 @@ final class Recovery {
         simulation.await("backfills to become adjustments", () -> {
             patchFailingVersions();
             replaceFailingRestaters();
+            replaceAbsentOwners();
             return referee.adjustments.areAllRecorded();
         });
         correctionsEnd();
@@ -122,6 +126,26 @@ final class Recovery {
                     && Objects.requireNonNull(kept.get(head.build())).settings().containsKey("fails_on")) {
                 isAsking = true;
                 new Restater(simulation).handOver(head.target(), () -> isAsking = false);
+            }
+        }
+    }
+
+    /** As {@code status} asks, where only a build that fails or is gone has an owner's levels. */
+    private void replaceAbsentOwners() {
+        ControlState control = referee.decisions.state();
+        List<Head> heads = referee.ledger().reads().corrections().heads();
+        Stream<Head> failing = AbsentOwners.retired(
+                        control.timeline().routing(), control.config().builds().keySet(), control.settings)
+                .filter(owner -> Objects.requireNonNull(
+                                control.config().keptBuilds().get(owner.build()))
+                        .settings()
+                        .containsKey("fails_on"));
+        for (Head owner : Stream.concat(failing, heads.stream().filter(Head::namesAbsentOwner))
+                .toList()) {
+            if (!isAsking
+                    && Head.of(owner.target(), heads).map(Head::cameWithBackup).orElse(true)) {
+                isAsking = true;
+                new Restater(simulation).handOver(owner.target(), () -> isAsking = false);
             }
         }
     }

@@ -123,6 +123,9 @@ public final class RelivedControl {
         Map<String, Build> old = point.jobs().keptBuilds();
         List<Era> eras = point.start().history().eras();
         Map<String, Build> kept = new TreeMap<>();
+        for (JobVersion version : point.jobs().versions()) {
+            kept.computeIfAbsent(Build.lastId(version.name()), old::get);
+        }
         Set<String> earlier = new HashSet<>();
         for (Era era : eras) {
             boolean own = era.equals(eras.get(eras.size() - 1));

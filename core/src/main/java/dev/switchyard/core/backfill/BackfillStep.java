@@ -6,9 +6,11 @@ import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.ledger.reply.Breach;
 import dev.switchyard.core.ledger.reply.Comparison;
+import dev.switchyard.core.revision.AbsentOwners;
 import dev.switchyard.core.revision.BackfillStanding;
 import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.revision.Recompute;
+import dev.switchyard.core.revision.Target;
 import dev.switchyard.core.revision.Tenants;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.RowReader;
@@ -55,7 +57,8 @@ public final class BackfillStep {
             Window window,
             Tenants tenants,
             Part biller,
-            @Nullable GuardTerms guard) {
+            @Nullable GuardTerms guard,
+            Predicate<RowReader> rows) {
         /** The biller, and then the guard's base. */
         List<Part> parts() {
             return guard == null ? List.of(biller) : List.of(biller, new Part(biller.owner, guard.base(), null));
@@ -158,7 +161,8 @@ public final class BackfillStep {
                         window,
                         own,
                         new Part(owner, head.version(), kept.computeIfAbsent(head.build(), first -> head)),
-                        null));
+                        null,
+                        row -> true));
                 left = left.minus(own);
             }
         }
@@ -172,7 +176,15 @@ public final class BackfillStep {
                 && guard.candidate().equals(biller.version)
                 && biller.version.equals(owner)
                 && deployed.contains(guard.base());
-        bill(new Billing(window, tenants, biller, guarded ? guard : null));
+        // The rest stays with the base, since the owner may have been retired for billing it wrongly.
+        List<String> left = AbsentOwners.levelsLeftTo(owner, all, deployed);
+        Predicate<RowReader> isLeft = row -> !left.isEmpty() && left.contains(row.meter());
+        bill(new Billing(window, tenants, biller, guarded ? guard : null, isLeft.negate()));
+        if (!left.isEmpty()) {
+            Head last = Head.ofAbsent(owner, Target.of(Window.containing(settings.largestS(), window.startS())));
+            kept.putIfAbsent(last.build(), last);
+            bill(new Billing(window, tenants, new Part(owner, owner, kept.get(last.build())), null, isLeft));
+        }
     }
 
     private void bill(Billing billing) {
@@ -281,7 +293,8 @@ public final class BackfillStep {
     private RowTable rowsOf(Billing billing, Part part) {
         RowTable all = Objects.requireNonNull(rows.get(part)).get(billing.window);
         RowTable own = new RowTable();
-        own.addAll(RowReader.rowsWhere(billing.tenants::holds, all == null ? Bytes.EMPTY : all.encode()));
+        own.addAll(RowReader.rowsWhere(
+                row -> billing.tenants.holds(row) && billing.rows.test(row), all == null ? Bytes.EMPTY : all.encode()));
         return own;
     }
 

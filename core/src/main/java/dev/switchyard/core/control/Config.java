@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param versions in the order of their deployment
  * @param tokens by hash
  * @param lateUses by id, the builds that have used an event after {@code process} returned. No node runs them any more.
- * @param keptBuilds by the id that the ledger knows, those that have restated windows
+ * @param keptBuilds by the id that the ledger knows, those that have restated windows; see also {@link Build#lastId}
  * @param past null unless a restore has begun
  */
 public record Config(

@@ -42,15 +42,6 @@ public final class EndingLevels {
                         + ", so every running level of that would end; if that is meant, roll back, or deploy it under a new name and ramp to that";
     }
 
-    /** To end the reply to {@code retire} with. The base computes a retired version's backfills. */
-    static String onRetiring(Routing routing, String version, String base) {
-        List<String> lost = between(routing, version, base);
-        return lost.isEmpty()
-                ? ""
-                : "; a backfill into its windows will no longer change " + String.join(" or ", lost) + ", which " + base
-                        + " does not define";
-    }
-
     /** The guard compares rows, and a level that ends with no event makes none. */
     static void requireExpected(Routing routing, String base, Command.RampStart start) {
         List<String> ending = between(routing, base, start.version());

@@ -230,12 +230,14 @@ final class VersionRules {
                 new RampRules(state, actor).finish();
             }
             state.config = state.config.withVersion(version.at(Stage.RETIRED));
+            if (!state.timeline.routing().levelsOf(name).isEmpty()) {
+                // Even if today's base defines them all, since a later one may not.
+                state.config = state.config.withKept(Build.lastId(name), version.build());
+            }
             state.setUnfenced(name, false);
             state.note(actor, "retire", name, null);
         }
-        return Outcome.done(
-                name + " is retired" + EndingLevels.onRetiring(state.timeline.routing(), name, state.config.base()),
-                Map.of("version", name, "state", "retired"));
+        return Outcome.done(name + " is retired", Map.of("version", name, "state", "retired"));
     }
 
     Build patched(JobVersion version, Command.Patch patch) {

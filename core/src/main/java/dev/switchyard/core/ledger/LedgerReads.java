@@ -18,6 +18,7 @@ import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.level.LevelHistory;
 import dev.switchyard.core.level.LevelQuery;
 import dev.switchyard.core.level.LevelSpan;
+import dev.switchyard.core.revision.AbsentOwners;
 import dev.switchyard.core.revision.BackfillStanding;
 import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.Flaw;
@@ -241,9 +242,17 @@ public final class LedgerReads {
     }
 
     private List<Head> heads() {
-        return Stream.concat(
-                        restoration.eras().stream().flatMap(Era::heads).map(Head::afterRestore),
-                        revisions.heads().stream())
+        List<Era> eras = restoration.eras();
+        Stream<Head> owners = IntStream.range(0, eras.size())
+                .boxed()
+                .flatMap(era -> AbsentOwners.leftBehind(
+                        eras.get(era).routing(),
+                        era == 0 ? 0 : eras.get(era - 1).timeS(),
+                        eras.get(era).timeS(),
+                        progress.routing(),
+                        settings));
+        return Stream.of(owners, eras.stream().flatMap(Era::heads).map(Head::afterRestore), revisions.heads().stream())
+                .flatMap(heads -> heads)
                 .toList();
     }
 

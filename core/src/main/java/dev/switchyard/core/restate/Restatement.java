@@ -4,6 +4,7 @@ import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.revision.AbsentOwners;
 import dev.switchyard.core.revision.Cells;
 import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.Head;
@@ -104,9 +105,12 @@ public record Restatement(RestateHost node, String version, Build build) {
         }
     }
 
-    /** Gives the build the later backfills of those of the target's cells that have been restated. */
+    /** Gives the build the later backfills of those of the target's cells that have been restated, or have {@link AbsentOwners}. */
     public void takeLaterBackfills(Target asked, long sentS) {
-        List<Target> restated = node.cut().heads().stream()
+        List<Target> restated = Stream.concat(
+                        AbsentOwners.retired(
+                                node.timeline().routing(), node.builds().keySet(), node.settings()),
+                        node.cut().heads().stream())
                 .map(Head::target)
                 .filter(asked::overlaps)
                 .toList();

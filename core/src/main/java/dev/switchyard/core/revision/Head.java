@@ -1,6 +1,7 @@
 package dev.switchyard.core.revision;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.switchyard.core.worker.Build;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +31,11 @@ public record Head(
         this(number, target.fromS(), target.untilS(), version, build, target.tenant(), false);
     }
 
+    /** See {@link AbsentOwners}. */
+    public static Head ofAbsent(String owner, Target target) {
+        return new Head(0, target.fromS(), target.untilS(), owner, Build.lastId(owner), null, true);
+    }
+
     /** @param heads oldest first */
     public static Optional<Head> of(Target cells, List<Head> heads) {
         return heads.stream().filter(head -> head.target().holds(cells)).reduce((older, newer) -> newer);
@@ -46,7 +52,11 @@ public record Head(
 
     /** A backup carries no build, and ids start again in each cluster, so this names a build that no node has. */
     public Head afterRestore() {
-        return new Head(0, target(), version, build + OF_EARLIER_CLUSTER);
+        return new Head(0, fromS, untilS, version, build + OF_EARLIER_CLUSTER, tenant, namesAbsentOwner());
+    }
+
+    public boolean namesAbsentOwner() {
+        return build.startsWith(Build.lastId(version));
     }
 
     public boolean hasUnknownBuild() {

@@ -35,6 +35,11 @@ public record Build(String id, @Nullable String jarSha256, Map<String, String> s
         return version + "+unrecorded";
     }
 
+    /** Stands for the build that a version had when it was retired. Control keeps that if it defines a level. */
+    public static String lastId(String version) {
+        return version + "+last";
+    }
+
     /** Whether it is the stock job with no setting, which reads only each event's series, time and amount. */
     public boolean readsNumbersOnly() {
         return jarSha256 == null && settings.isEmpty();

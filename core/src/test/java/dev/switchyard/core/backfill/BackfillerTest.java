@@ -31,6 +31,7 @@ import dev.switchyard.core.rows.RowKey;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Computation;
 import dev.switchyard.core.worker.StockJob;
@@ -77,7 +78,7 @@ class BackfillerTest implements Backfiller.Host {
     private static final Window WINDOW = Window.containing(60, NOW_S - 5_000);
     private static final int METERS = 20;
 
-    private final Timeline timeline = Timeline.EMPTY
+    private Timeline timeline = Timeline.EMPTY
             .withEpoch(Map.of("v1", BucketSet.ALL), Map.of(), SETTINGS)
             .withTick(NOW_S);
     private final PartitionState state = new PartitionState(SETTINGS, KEY, new NoIdentities(), Checkpoint.START);
@@ -89,6 +90,7 @@ class BackfillerTest implements Backfiller.Host {
     private final Queue<Runnable> calls = new ArrayDeque<>();
     private final List<AdjustmentSlice> offered = new ArrayList<>();
     private Backfiller leader = newLeader();
+    private Set<String> deployed = Set.of("v1", "v2");
     private long attempts;
     private long nowMs;
     private long recorded;
@@ -123,6 +125,25 @@ class BackfillerTest implements Backfiller.Host {
                         .values())
                 .as("what the ledger takes in at once")
                 .allMatch(bytes -> bytes < 2 << 20);
+    }
+
+    @Test
+    void aRetiredOwnerComputesJustTheLevelsThatTodaysBaseLacks() {
+        meterCount = 2;
+        List<String> levels = List.of(meter(0));
+        timeline = timeline.withLevels(new LevelMeters("v1", "v1-b0", 0, levels), SETTINGS)
+                .withLevels(new LevelMeters("v2", "v2-b0", 0, levels), SETTINGS)
+                .withEpoch(Map.of("v2", BucketSet.ALL), Map.of(), SETTINGS);
+        deployed = Set.of("v2", "v3");
+        backfill(List.of("early"));
+        runUntil(this::isDone);
+        timeline = timeline.withEpoch(Map.of("v3", BucketSet.ALL), Map.of(), SETTINGS);
+        backfill(List.of("late"));
+        runUntil(this::isDone);
+
+        assertThat(adjustments())
+                .extracting(each -> each.tenant() + " " + each.meter().charAt(0) + " " + each.version())
+                .containsExactlyInAnyOrder("early 0 v2", "early 1 v2", "late 0 v1", "late 1 v3");
     }
 
     @Test
@@ -388,10 +409,14 @@ class BackfillerTest implements Backfiller.Host {
         state.apply(log.size() - 1, entry.encode());
     }
 
+    private static String meter(int number) {
+        return number + "x".repeat(1_000);
+    }
+
     /** Each version multiplies by its number. */
     private List<Commit> chunks(String version, Task task, Checkpoint from, List<Bytes> entries, Set<String> failing) {
         String meters = IntStream.range(0, meterCount)
-                .mapToObj(i -> "{\"type\":\"m\",\"name\":\"" + i + "x".repeat(1_000) + "\"}")
+                .mapToObj(i -> "{\"type\":\"m\",\"name\":\"" + meter(i) + "\"}")
                 .collect(Collectors.joining(",", "[", "]"));
         StockJob job = new StockJob();
         job.configure(Map.of("meters", meters, "scale", version.substring(1)));
@@ -421,7 +446,7 @@ class BackfillerTest implements Backfiller.Host {
 
     @Override
     public Set<String> deployed() {
-        return Set.of("v1", "v2");
+        return deployed;
     }
 
     @Override

@@ -170,7 +170,8 @@ final class BackfillFeeder implements Backfiller.Host {
         CompletableFuture<List<Commit>> rows = build == null
                 ? CompletableFuture.failedFuture(new IllegalStateException(
                         restated != null && restated.cameWithBackup()
-                                ? "an earlier cluster restated it, and a backup carries no build"
+                                ? "an earlier cluster %s it, and a backup carries no build"
+                                        .formatted(restated.namesAbsentOwner() ? "ran" : "restated")
                                 : "this node knows no such build of " + run.version()))
                 : computation.start(node.sideWorkers(), build);
         deliver(
@@ -185,7 +186,10 @@ final class BackfillFeeder implements Backfiller.Host {
         String with = restated.hasUnknownBuild()
                 ? "in windows that release 0.3 may have restated with %s, which it did not record (name the version for each part of the span"
                         .formatted(restated.version())
-                : "with build %s, which restated its window (name another".formatted(restated.build());
+                : restated.namesAbsentOwner()
+                        ? "with the last build of %s, which owned its window and defines levels that the base does not (name a version that defines them"
+                                .formatted(restated.version())
+                        : "with build %s, which restated its window (name another".formatted(restated.build());
         String task = "%s %s with: switchyard restate %s --with VERSION --later-backfills)"
                 .formatted(task(COMPUTE), with, restated.target().options());
         keptBuildTasks.add(task);

@@ -4,6 +4,7 @@ import static java.time.temporal.ChronoUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import java.time.Instant;
 import java.util.List;
@@ -74,6 +75,17 @@ class EndingLevelsTest {
         rig.worker = (node, withoutLevels) -> withoutLevels;
         assertThat(rig.refused(new Command.Patch("v2", null, Map.of("scale", "2"), null)))
                 .contains("does not define vcpus");
+    }
+
+    @Test
+    void aRetiredVersionsBuildIsKeptOnlyIfItDefinesLevels() {
+        rig.deployed("v20");
+        rig.deployed("v3");
+        Build withLevels = rig.state.config().builds().get("v20");
+        rig.done(new Command.Retire("v20"));
+        rig.done(new Command.Retire("v3"));
+
+        assertThat(rig.state.config().keptBuilds()).isEqualTo(Map.of(Build.lastId("v20"), withLevels));
     }
 
     private static Command.RampStart plan(String... expected) {

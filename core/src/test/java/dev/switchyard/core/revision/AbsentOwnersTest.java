@@ -1,0 +1,50 @@
+package dev.switchyard.core.revision;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.LevelMeters;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.protocol.Settings;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class AbsentOwnersTest {
+    private static final Settings SETTINGS = new Settings(List.of(60L, 3600L), 900, 0, 2, 1, 1, 20);
+    private static final Target OF_V1 = new Target(0, 7200, null);
+
+    private final Routing renamed = foundedWith("cpu")
+            .withTick(4000)
+            .withLevels(new LevelMeters("v2", "v2-b1", 4000, List.of("vcpus")), SETTINGS)
+            .withEpoch(Map.of("v2", BucketSet.ALL), Map.of(), SETTINGS)
+            .routing();
+
+    @Test
+    void aRetiredOwnerIsNeededToTheEndOfItsLastHour() {
+        assertThat(AbsentOwners.retired(renamed, Set.of("v1", "v2"), SETTINGS)).isEmpty();
+        assertThat(AbsentOwners.retired(renamed, Set.of("v2"), SETTINGS).map(Head::target))
+                .containsExactly(OF_V1);
+    }
+
+    @Test
+    void restoredWindowsWaitOnlyWhereTheNewClusterLacksTheirOwnersLevels() {
+        assertThat(waitingIn(foundedWith("vcpus").routing())).containsExactly(OF_V1);
+        assertThat(waitingIn(foundedWith().routing())).containsExactly(OF_V1, new Target(4020, 18_000, null));
+        assertThat(waitingIn(foundedWith("cpu", "vcpus").routing())).isEmpty();
+        assertThat(waitingIn(renamed)).as("an archive brings the owners back").isEmpty();
+    }
+
+    private List<Target> waitingIn(Routing own) {
+        return AbsentOwners.leftBehind(renamed, 0, 18_007, own, SETTINGS)
+                .filter(Head::cameWithBackup)
+                .map(Head::target)
+                .toList();
+    }
+
+    private static Timeline foundedWith(String... levels) {
+        return Timeline.founding("v1", false).withLevels(new LevelMeters("v1", "v1-b0", 0, List.of(levels)), SETTINGS);
+    }
+}

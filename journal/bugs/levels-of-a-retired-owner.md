@@ -1,0 +1,19 @@
+# A backfill into a retired owner's windows changed none of its levels
+
+**Found by** a tester of release 0.5, a model.
+
+**How it showed.** `v2` renamed a level, and `v1` was retired. Backfills into `v1`'s windows were `adjusted`, but a start and a stop billed 0 for 20, and a stop alone left 30 for 5.
+
+**Cause.** The base computes a retired owner's backfills, while reads take a window's levels from its owner. Windows from a backup file had the same gap, with the new cluster's first version as the base.
+
+**Fix.** `retire` keeps any build that defines a level, since a later base may lack it. At each step that build computes just the levels that the base lacks. An archive brings it back.
+A file does not, so there the backfill waits, the invoice is refused, and `status` names `restate --later-backfills`. The same holds if the kept build fails.
+
+**Not chosen.** Giving the kept build every meter is less code, but a version that was retired for wrong sums would bill them again.
+
+**Cost.** The jar stays for good, and such a backfill runs two builds. After a move, a backfill waits even if it would have set no level.
+
+**What is left.** `--later-backfills` does not check that its version defines the span's levels. Only an owner's last build is asked, so a level that a patch took from it is not backfilled.
+
+**Tests.** `BackfillerTest.aRetiredOwnerComputesJustTheLevelsThatTodaysBaseLacks`, `EndingLevelsTest.aRetiredVersionsBuildIsKeptOnlyIfItDefinesLevels` and `AbsentOwnersTest`.
+Seed 147 met the new wait after a restore, so the simulator's recovery now hands such windows over, as it does those of a failing restater.
