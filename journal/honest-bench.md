@@ -52,7 +52,41 @@ That is about four slices a copy. With 20 copies, the first, second and tenth te
 
 ## Beside release 0.4
 
-The three runs behind [the manual's figures](../docs/performance.md), at 26c54b60 and 2285795b, in ms and bytes an event. In the new build's third round the VM waited 355 s for its host's CPUs,
+The runs behind [the manual's figures](../docs/performance.md), at 26c54b60 and 216694a7, in ms and bytes an event. The builds took turns, 0.4 first. No run was dropped or repeated, and every total was exact.
+`meterline` had one 32-core VM, and the other three loads another.
+
+| Load | Build | Cost: young; one version; two | Ack p99 | p99.9 | Read p99 | Final, worst | Disk |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `meterline` | 0.4 | 5.4, 6.0, 6.6; 3.69, 3.85, 4.10; 3.03, 2.95, 3.33 | 125, 101, 104 | 408, 290, 121 | 11.9, 10.8, 12.7 | 114, 104, 116 | 160, 158, 158 |
+| | new | 6.3, 6.5, 6.7; 3.59, 4.44, 3.60; 3.33, 4.22, 3.46 | 25, 53, 32 | 37, 83, 71 | 5.4, 8.9, 7.0 | 45, 69, 63 | 163, 161, 162 |
+| `small-senders` | 0.4 | 41, 39, 37; 24.9, 25.7, 25.5; 25.2, 25.5, 27.5 | 123, 221, 181 | 182, 358, 319 | 18.2, 15.1, 12.7 | 115, 113, 105 | 661, 637, 631 |
+| | new | 37, 36, 35; 18.0, 16.7, 16.3; 17.0, 16.1, 14.1 | 27, 25, 21 | 36, 34, 26 | 5.2, 5.0, 4.9 | 39, 32, 38 | 623, 601, 607 |
+| `held-out-large` | 0.4 | 5.9, 5.7, 5.8; 3.50, 3.54, 3.67; 3.41, 3.47, 3.26 | 98, 100, 115 | 115, 119, 270 | 11.4, 12.2, 11.7 | 108, 104, 109 | 155, 155, 150 |
+| | new | 7.3, 6.6, 8.9; 3.70, 3.19, 4.65; 3.25, 4.12, 5.19 | 26, 28, 52 | 36, 43, 69 | 5.6, 5.7, 10.0 | 36, 39, 57 | 154, 150, 157 |
+| `single-events` | 0.4 | 136, 125, 128; 85, 85, 84; 84, 78, 78 | 72, 71, 70 | 79, 77, 75 | 23.5, 12.8, 14.9 | 95, 92, 94 | 242, 241, 241 |
+| | new | 195, 191, 197; 102, 107, 113; 107, 112, 117 | 15.9, 15.9, 16.3 | 20, 19, 23 | 11.1, 8.7, 17.2 | 33, 37, 36 | 393, 395, 397 |
+
+The host was never starved: in no round did the VM wait over 4.1 s for its CPUs. Yet the generator, which does the same work in every run of a load, varied by up to 70%.
+
+| Load | Build | Generator's cost, last 10 s | Its delay, p99 | Workers' cost, last 10 s | Warm-up, s |
+| --- | --- | --- | --- | --- | --- |
+| `meterline` | 0.4 | 1.07, 1.12, 1.45 | 5.5, 4.2, 5.3 | 0.22, 0.22, 0.24 | 20, 12, 18 |
+| | new | 1.28, 1.80, 1.36 | 3.3, 23.9, 4.1 | 0.31, 0.37, 0.32 | 11, 19, 18 |
+| `small-senders` | 0.4 | 11.1, 10.1, 11.0 | 13.1, 4.9, 4.0 | 4.4, 4.1, 4.5 | 14, 11, 11 |
+| | new | 10.3, 9.5, 8.5 | 3.3, 3.2, 2.6 | 2.0, 1.9, 1.8 | 20, 19, 19 |
+| `held-out-large` | 0.4 | 1.29, 1.30, 1.24 | 4.2, 5.6, 4.4 | 0.40, 0.44, 0.38 | 13, 13, 13 |
+| | new | 1.16, 1.40, 1.69 | 3.7, 4.4, 8.6 | 0.61, 0.81, 0.95 | 10, 12, 8 |
+| `single-events` | 0.4 | 82, 78, 78 | 4.4, 3.1, 2.9 | 9.2, 8.1, 7.8 | 22, 23, 23 |
+| | new | 74, 80, 80 | 1.7, 1.6, 1.6 | 9.9, 9.8, 10.6 | 21, 22, 22 |
+
+- **The new build's dearest runs of large requests are the generator's too,** so the VM was probably slower then. The new nodes may also slow the generator. These runs cannot tell the two apart, so no figure is corrected.
+- **The warm-up ends on a window's boundary.** That gave the new build 6 to 8 s more with small senders, which flatters it. Ten seconds earlier its nodes cost 15.7, not 14.2. With `held-out-large` it got 1 to 4 s less.
+- **Workers cost more than 0.4's with large requests,** in every run. That was not traced.
+- **`meterline` shows no gain over the earlier build below,** though [packing](packing-at-the-gateway.md) and [cheaper entries](entry-cost.md) gained about a tenth side by side. That is less than these runs differ by.
+
+### An earlier build
+
+These are 26c54b60 and 2285795b, before those two changes. In the new build's third round the VM waited 355 s for its host's CPUs,
 and in every other under 3 s. `held-out-large` had run once before, at 50,000 events/s, to check the report's format.
 
 | Load | Build | Cost: young; two versions | Ack p99 | p99.9 | Read p99 | Final, worst | Disk |
