@@ -33,12 +33,15 @@ that its group elected no first leader in 30 s. Only lint and the like may be ni
 
 ## Tests that passed only sometimes
 
-Two passes of CI say little about 200 tests on real processes. Three that had passed twice were wrong, and the product was right each time.
+Two passes of CI say little about 200 tests on real processes. These had passed twice and were wrong, and the product was right each time.
 
 | Test | It counted on | How often it failed |
 | --- | --- | --- |
 | One of the memory of identities | no identity being forgotten between two steps of its set-up | once, on an idle machine |
 | `RefusedListsTest` | one sending making a second file. A list begins that only with the next entry, so a quick machine can leave one. This cause was read from the code, and not reproduced. | once, on an idle machine |
 | `HostileJobsTest` | its event not falling in a large window's last two seconds | at two of ten seconds, every time |
+| `MovedRestatementTest`, and seven like it | a backfill never being a duplicate of its own first try | once, on a busy machine |
+| `KafkaSourceTest` | its broker starting within 15 s | twice, on a busy machine |
+| The Kubernetes test | control hearing enough clocks as soon as one node answers | once in four runs |
 
 Retrying a failed test would hide a product that is wrong only sometimes. So the system tests were run over and over instead, and a failure now prints the trail and `status`.
