@@ -42,6 +42,7 @@ Two passes of CI say little about 200 tests on real processes. These had passed 
 | `HostileJobsTest` | its event not falling in a large window's last two seconds | at two of ten seconds, every time |
 | `MovedRestatementTest`, and seven like it | a backfill never being a duplicate of its own first try | once, on a busy machine |
 | `KafkaSourceTest` | its broker starting within 15 s | twice, on a busy machine |
-| The Kubernetes test | control hearing enough clocks as soon as one node answers | once in four runs |
+| The Kubernetes test | control keeping its first leader until the time was confirmed. Its nodes' logs show pauses of 2 s, and an election. | once in four runs |
+| `DemoTest` | a repair taking longer than a window does to turn final. The demo now sends its event as the window ends. | once in seven runs |
 
 Retrying a failed test would hide a product that is wrong only sometimes. So the system tests were run over and over instead, and a failure now prints the trail and `status`.

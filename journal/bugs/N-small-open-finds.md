@@ -17,4 +17,4 @@ Found at 80521c7c by testers, all models, on real processes. None has a committe
 - `restate` warns when it will end levels, but its HTTP call does not.
 - Nothing limits a tenant's keys. An export of all tenants waits for a huge one.
 - A rebooted node waits for room on a peer whose full disk alone holds some entry.
-- After a restore, the span that `status` suggests for `restate --later-backfills` can be refused. The refusal names the right one. That command does not check that the version defines the span's levels.
+- `restate --later-backfills` does not check that the version defines the span's levels.

@@ -17,3 +17,6 @@ A file does not, so there the backfill waits, the invoice is refused, and `statu
 
 **Tests.** `BackfillerTest.aRetiredOwnerComputesJustTheLevelsThatTodaysBaseLacks`, `EndingLevelsTest.aRetiredVersionsBuildIsKeptOnlyIfItDefinesLevels` and `AbsentOwnersTest`.
 Seed 147 met the new wait after a restore, so the simulator's recovery now hands such windows over, as it does those of a failing restater.
+
+**Seed 250** then showed that the span which `status` suggests could be refused, since it began inside another owner's large window. It now begins with that window.
+The first answer widened the span in the simulator's operator, and a second reader pointed out that this hid the bug.

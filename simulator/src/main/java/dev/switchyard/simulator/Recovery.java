@@ -145,10 +145,7 @@ final class Recovery {
             if (!isAsking
                     && Head.of(owner.target(), heads).map(Head::cameWithBackup).orElse(true)) {
                 isAsking = true;
-                // A span that begins inside another owner's large window is refused, and the reply names this start.
-                long fromS = Window.containing(control.settings.largestS(), owner.fromS())
-                        .startS();
-                new Restater(simulation).handOver(new Target(fromS, owner.untilS(), null), () -> isAsking = false);
+                new Restater(simulation).handOver(owner.target(), () -> isAsking = false);
             }
         }
     }

@@ -47,10 +47,13 @@ record GuardDemo(ScratchCluster cluster, long smallestS, Consumer<String> say) {
         Instant from = Objects.requireNonNull(ramp().steps().get(0).at());
         say.accept(
                 "It matched v1 in shadow, and owns 25% from " + from + ". Now comes one rare event, of " + RIGHT + ".");
+        Window window = Window.containing(smallestS, from.getEpochSecond());
+        // Any sooner, and a large window that opens with it may have it repaired before anyone can read the wrong sum.
+        await("the window's end", () -> cluster.api().status().logTime().getEpochSecond() >= window.endS());
         cluster.api()
                 .post("/v1/events", event("exports", from, Map.of("value", RIGHT, "bytes", 100_000)), JsonNode.class);
 
-        Window window = Window.containing(smallestS, from.getEpochSecond());
+        await("the event's total", () -> !read(window).totals().isEmpty());
         WindowTotals before = read(window);
         say.accept("  Its window turns final at %s, as version %d. It cannot seal so."
                 .formatted(sum(before), before.state().version()));

@@ -42,7 +42,14 @@ public final class AbsentOwners {
                 .filter(head -> own.epochs().isEmpty()
                         || own.at(head.fromS()).owners().keySet().stream()
                                 .noneMatch(owner -> own.levelsOf(owner).containsAll(old.levelsOf(head.version()))))
+                .map(head -> fromItsLargeWindow(head, fromS, settings))
                 .map(Head::afterRestore);
+    }
+
+    /** Status suggests this span, and a hand-over may not cut another owner's large window. */
+    private static Head fromItsLargeWindow(Head head, long earliestS, Settings settings) {
+        long startS = Window.containing(settings.largestS(), head.fromS()).startS();
+        return Head.ofAbsent(head.version(), new Target(Math.max(earliestS, startS), head.untilS(), null));
     }
 
     private static Stream<Head> withLevels(Routing all, long fromS, long untilS, Settings settings) {

@@ -32,7 +32,7 @@ class AbsentOwnersTest {
     @Test
     void restoredWindowsWaitOnlyWhereTheNewClusterLacksTheirOwnersLevels() {
         assertThat(waitingIn(foundedWith("vcpus").routing())).containsExactly(OF_V1);
-        assertThat(waitingIn(foundedWith().routing())).containsExactly(OF_V1, new Target(4020, 18_000, null));
+        assertThat(waitingIn(foundedWith().routing())).containsExactly(OF_V1, new Target(3600, 18_000, null));
         assertThat(waitingIn(foundedWith("cpu", "vcpus").routing())).isEmpty();
         assertThat(waitingIn(renamed)).as("an archive brings the owners back").isEmpty();
     }
