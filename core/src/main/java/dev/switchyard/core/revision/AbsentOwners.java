@@ -40,16 +40,17 @@ public final class AbsentOwners {
                         Window.containing(settings.smallestS(), untilS).startS(),
                         settings)
                 .filter(head -> own.epochs().isEmpty()
-                        || own.at(head.fromS()).owners().keySet().stream()
+                        || own.at(firstOwnedS(head, old)).owners().keySet().stream()
                                 .noneMatch(owner -> own.levelsOf(owner).containsAll(old.levelsOf(head.version()))))
-                .map(head -> fromItsLargeWindow(head, fromS, settings))
                 .map(Head::afterRestore);
     }
 
-    /** Status suggests this span, and a hand-over may not cut another owner's large window. */
-    private static Head fromItsLargeWindow(Head head, long earliestS, Settings settings) {
-        long startS = Window.containing(settings.largestS(), head.fromS()).startS();
-        return Head.ofAbsent(head.version(), new Target(Math.max(earliestS, startS), head.untilS(), null));
+    private static long firstOwnedS(Head head, Routing all) {
+        return all.epochs().stream()
+                .mapToLong(epoch -> Math.max(head.fromS(), epoch.effectiveFromS()))
+                .filter(timeS -> all.at(timeS).owners().containsKey(head.version()))
+                .min()
+                .orElse(head.fromS());
     }
 
     private static Stream<Head> withLevels(Routing all, long fromS, long untilS, Settings settings) {
@@ -70,7 +71,9 @@ public final class AbsentOwners {
             boolean isLast = i == epochs.size() - 1;
             long nextS = isLast ? untilS : epochs.get(i + 1).effectiveFromS();
             if (epoch.owners().containsKey(owner) && epoch.effectiveFromS() < nextS) {
-                firstS = Math.min(firstS, epoch.effectiveFromS());
+                // Status suggests this span, and a hand-over may not cut another owner's large window.
+                Window first = Window.containing(settings.largestS(), epoch.effectiveFromS());
+                firstS = Math.min(firstS, first.startS());
                 endS = isLast
                         ? untilS
                         : Window.containing(settings.largestS(), nextS - 1).endS();
