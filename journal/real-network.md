@@ -8,6 +8,8 @@ so they cannot say what a machine of its own holds, or what a call costs it. The
 1. Do 12 machines of two cores hold 150,000 events/s each, with ack p99 under 250 ms? Which beat suits them, and what does routing by tenant gain?
 2. Do 48 hold within 15% of that? Does the grid, or a wider spread of the largest tenants, gain anything there?
 3. Added after those runs: does a cluster that has grown from 3 to 12 hold as much as one founded so?
+4. Added before the release: the grid is the default above 46 nodes, and has met more than 48 only as mock peers. Do 200 machines hold 112,500 events/s each, with ack p99 under 500 ms and windows final within 1 s?
+   Do they stay exact through a ramp, a rollback and lost machines? One machine of 32 cores cannot give 200 nodes that load.
 
 ## Every run
 
