@@ -12,6 +12,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -71,22 +72,33 @@ final class Restater {
         });
     }
 
-    /** Gives the target's later backfills to a version whose job does not fail, if there is one. */
+    /** Gives the target's later backfills to any version whose job does not fail, if there is one. */
     void handOver(Target target, Runnable ended) {
         Node node = world.oneOf(simulation.cluster.nodes);
-        node.builds().entrySet().stream()
-                .filter(each -> !each.getKey().contains("+")
-                        && !each.getValue().settings().containsKey("fails_on"))
-                .findFirst()
-                .ifPresentOrElse(
-                        sound -> {
-                            simulation.referee.books.restatements.handedOver(
-                                    target, sound.getKey(), sound.getValue().settings());
-                            node.handle(
-                                    dated("/v1/restate/later-backfills", target).with("with", sound.getKey()),
-                                    reply -> ended.run());
-                        },
-                        ended);
+        List<Map.Entry<String, Build>> sound = new TreeMap<>(node.builds())
+                .entrySet().stream()
+                        .filter(each -> !each.getKey().contains("+")
+                                && !each.getValue().settings().containsKey("fails_on"))
+                        .toList();
+        if (sound.isEmpty()) {
+            ended.run();
+            return;
+        }
+        Map.Entry<String, Build> chosen = world.oneOf(sound);
+        simulation.referee.books.restatements.handedOver(
+                target, chosen.getKey(), chosen.getValue().settings());
+        node.handle(dated("/v1/restate/later-backfills", target).with("with", chosen.getKey()), reply -> {
+            world.note("handing " + target + " over to " + chosen.getKey() + ": " + reply);
+            if (reply.toString().contains("defines all of the span's levels")
+                    && sound.stream()
+                            .noneMatch(each -> each.getValue().settings().containsKey("gauges"))) {
+                // A patch, since there may be no room for another version.
+                simulation.client.command(
+                        new Command.Patch(chosen.getKey(), null, Map.of("gauges", "on"), null), outcome -> ended.run());
+            } else {
+                ended.run();
+            }
+        });
     }
 
     private ApiCall dated(String path, Target target) {
@@ -102,7 +114,10 @@ final class Restater {
                         simulation.referee.decisions.state().config().builds().keySet()))
                 .replace("+trial", "");
         boolean dryRun = world.chance(0.05);
-        ApiCall call = dated("/v1/restate", target).with("with", version).with("dry_run", dryRun);
+        ApiCall call = dated("/v1/restate", target)
+                .with("with", version)
+                .with("dry_run", dryRun)
+                .with("end_levels", true);
         Node node = world.oneOf(simulation.cluster.nodes);
         node.machine.after(world.hopMs(), () -> {
             Build build = node.builds().get(version);

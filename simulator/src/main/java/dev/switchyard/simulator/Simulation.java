@@ -81,7 +81,7 @@ final class Simulation {
         this(world, settings, retention, nodes, Map.of(), null, null);
     }
 
-    private Simulation(
+    Simulation(
             World world,
             Settings settings,
             Retention retention,
@@ -205,7 +205,7 @@ final class Simulation {
         new Recovery(this).demand();
     }
 
-    private Simulation moveAsPlanned(Faults faults) {
+    Simulation moveAsPlanned(Faults faults) {
         recover(faults);
         client.command(new Command.Close(), closed -> {});
         Mover.File file = backUp(start -> start.unsealed() == 0 && Boolean.TRUE.equals(start.closed()));
@@ -216,7 +216,7 @@ final class Simulation {
     }
 
     /** The backup is from any moment. The old cluster may go on for a while, even once the new one is founded. */
-    private Simulation moveAfterLoss(Faults faults) {
+    Simulation moveAfterLoss(Faults faults) {
         boolean allowIncomplete = world.chance(0.4);
         if (allowIncomplete && world.chance(0.6)) { // Other faults seldom silence a log just when it has backfills.
             IntStream.range(0, settings.logs()).filter(log -> world.chance(0.7)).forEach(cluster.silentToBackups::add);

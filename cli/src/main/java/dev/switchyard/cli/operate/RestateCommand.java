@@ -5,11 +5,9 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Table;
 import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ClusterApi;
-import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.core.restate.RestateProgress;
 import dev.switchyard.core.restate.RestateReport;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
@@ -53,6 +51,9 @@ public final class RestateCommand extends ClusterCommand {
     @Option(names = "--dry-run", description = "Only show the differences.")
     private boolean dryRun;
 
+    @Option(names = "--end-levels", description = "Let the span's levels end that the version does not define.")
+    private boolean endLevels;
+
     @Option(names = "--abandon", description = "Give up a run that failed, so that invoices no longer wait for it.")
     private boolean abandon;
 
@@ -89,23 +90,10 @@ public final class RestateCommand extends ClusterCommand {
                     half done, `export` needs --allow-incomplete, and `usage` incomplete=true.
                     If the cluster is restating the backfills of a recomputed window there, that goes on unless it has failed.""");
         }
-        warnOfEndingLevels(operator.status().versions());
-        String query = span + with + "&dry_run=" + dryRun;
+        String query = span + with + "&dry_run=" + dryRun + (endLevels ? "&end_levels=true" : "");
         JsonNode reply = withProgress(operator, "/v1/restate" + query);
         RestateReport report = Operator.convert(reply, RestateReport.class);
         return out.result(reply, summary(report) + differences(report));
-    }
-
-    private void warnOfEndingLevels(List<Status.Version> versions) {
-        versions.stream()
-                .filter(each -> each.name().equals(version))
-                .flatMap(own -> versions.stream()
-                        .flatMap(other -> other.levels().stream())
-                        .filter(meter -> !own.levels().contains(meter)))
-                .distinct()
-                .forEach(meter -> out.note("WARNING: any level of " + Text.line(meter)
-                        + " that runs in this span ends there, for later spans too, since " + version
-                        + " does not define that meter. No adjustment shows that."));
     }
 
     private JsonNode withProgress(Operator operator, String path) {

@@ -5,6 +5,7 @@ import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.revision.Cells;
 import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.rows.LevelTotals;
@@ -82,6 +83,23 @@ public final class LevelHistory {
                 .orElse(null);
     }
 
+    /** The levels that some of these cells' adjusted totals have, and that this build of the newest cluster does not define. */
+    public List<String> lackedBy(String build, Cells cells) {
+        Map<String, Cells> defined = new TreeMap<>();
+        for (WindowRun run : cells.runs()) {
+            speakersOf(LevelQuery.Part.of(run), Selection.of(null), sinceS()).forEach(speaker -> {
+                Cells own = speaker.cells().intersection(cells);
+                if (speaker.restates()) {
+                    defined.replaceAll((meter, before) -> before.minus(own));
+                }
+                speaker.meters().forEach(meter -> defined.merge(meter, own, Cells::union));
+            });
+        }
+        defined.values().removeIf(where -> !where.any());
+        levelsOf(build, history.newest()).forEach(defined::remove);
+        return List.copyOf(defined.keySet());
+    }
+
     /** Then a backfill can set one at any earlier time. */
     public boolean areDefinedFromFounding() {
         return eras.get(0).routing().epochs().stream()
@@ -95,7 +113,7 @@ public final class LevelHistory {
         for (int era = 0; era < eras.size(); era++) {
             sinceS = Math.min(sinceS, owners.get(era).sinceS(firstWindowS));
             for (Head head : restatements(eras.get(era))) {
-                if (!levelsOf(head, eras.get(era)).isEmpty()) {
+                if (!levelsOf(head.build(), eras.get(era)).isEmpty()) {
                     sinceS = Math.min(sinceS, Math.max(firstWindowS, head.fromS()));
                 }
             }
@@ -164,8 +182,7 @@ public final class LevelHistory {
                 .flatMap(part -> partlyKept(part.windows(), sinceS))
                 .toList();
         List<Speaker> speakers = query.parts().stream()
-                .flatMap(part ->
-                        Stream.concat(ownersOf(part, query.rows(), sinceS).stream(), restatersOf(part, query.rows())))
+                .flatMap(part -> speakersOf(part, query.rows(), sinceS))
                 .toList();
         return new LevelQuery.Answer(
                 sinceS,
@@ -220,6 +237,10 @@ public final class LevelHistory {
                 ? toS
                 : Math.max(
                         window.endS(), Window.containing(window.sizeS(), turnS).startS() - window.sizeS());
+    }
+
+    private Stream<Speaker> speakersOf(LevelQuery.Part part, Selection rows, long sinceS) {
+        return Stream.concat(ownersOf(part, rows, sinceS).stream(), restatersOf(part, rows));
     }
 
     /** One window stands for all before {@code sinceS}, which only backfills from before the founding can be in. */
@@ -283,7 +304,7 @@ public final class LevelHistory {
                                                 .startS()),
                                 LevelQuery.bucketsOf(rows),
                                 head.tenant(),
-                                levelsOf(head, era),
+                                levelsOf(head.build(), era),
                                 true)))
                 .filter(speaker -> speaker.fromS() < speaker.untilS());
     }
@@ -300,10 +321,10 @@ public final class LevelHistory {
                         : tenant.equals(rows.tenant()));
     }
 
-    private static List<String> levelsOf(Head head, Era era) {
+    private static List<String> levelsOf(String build, Era era) {
         return era.routing().epochs().stream()
                 .flatMap(epoch -> Stream.ofNullable(epoch.levels()))
-                .filter(levels -> levels.build().equals(head.build()))
+                .filter(levels -> levels.build().equals(build))
                 .flatMap(levels -> levels.meters().stream())
                 .toList();
     }

@@ -1,5 +1,7 @@
 package dev.switchyard.core.level;
 
+import dev.switchyard.core.revision.Cells;
+import dev.switchyard.core.revision.Tenants;
 import dev.switchyard.core.timeline.BucketSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +20,12 @@ public record Speaker(
         @Nullable String tenant,
         List<String> meters,
         boolean restates) {
+    /** Those for which it speaks at least in part. */
+    Cells cells() {
+        return Cells.overlapping(
+                fromS, untilS, List.of(sizeS), Tenants.of(buckets).intersection(Tenants.named(tenant)));
+    }
+
     Speaker until(long laterS) {
         return new Speaker(sizeS, fromS, laterS, buckets, tenant, meters, restates);
     }

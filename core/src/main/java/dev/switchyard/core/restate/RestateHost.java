@@ -1,5 +1,6 @@
 package dev.switchyard.core.restate;
 
+import dev.switchyard.core.backup.History;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Selection;
@@ -63,6 +64,9 @@ public interface RestateHost {
     long newId();
 
     Cut cut();
+
+    /** The ledger's, with its corrections. */
+    History history();
 
     /** The ledger may leave it out. Returns how things stand afterwards. */
     Cut revise(Revise step);

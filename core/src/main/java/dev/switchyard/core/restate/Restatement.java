@@ -4,6 +4,7 @@ import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.level.LevelHistory;
 import dev.switchyard.core.revision.AbsentOwners;
 import dev.switchyard.core.revision.Cells;
 import dev.switchyard.core.revision.Cut;
@@ -29,8 +30,11 @@ public record Restatement(RestateHost node, String version, Build build) {
     /** Over two years of hours. */
     private static final int WINDOWS_SEARCHED_FOR_LEVELS = 20_000;
 
-    /** @param sentS a log time from no later than the sending of the request */
-    public RestateReport run(Target asked, boolean dryRun, long sentS) {
+    /**
+     * @param mayEndLevels whether the build need not define the span's levels
+     * @param sentS a log time from no later than the sending of the request
+     */
+    public RestateReport run(Target asked, boolean dryRun, boolean mayEndLevels, long sentS) {
         Settings settings = node.settings();
         if (!dryRun) {
             requireOpen(node);
@@ -46,6 +50,12 @@ public record Restatement(RestateHost node, String version, Build build) {
                 target.span(), settings, window -> mayCut(target.over(window), heads), objection);
 
         Cells cells = target.cells(settings.windowsS());
+        if (!mayEndLevels) {
+            requireLevelsOf(
+                    cells,
+                    "whatever runs there would end, for later spans too, and no adjustment would show it."
+                            + " If that is meant, add --end-levels (end_levels=true)");
+        }
         Revise.Asked request = new Revise.Asked(target, build.id(), sentS);
         // The build may make rows of events that have none so far.
         if (seemsMisspelt(target, cells, cut) && new Reconciler(node, cells, List.of(recount), request).dryRun() == 0) {
@@ -62,6 +72,14 @@ public record Restatement(RestateHost node, String version, Build build) {
                 .map(Window::toString)
                 .toList();
         return new RestateReport(version, build.id(), dryRun, windows, leftOut, adjustments, reconciler.differences());
+    }
+
+    private void requireLevelsOf(Cells cells, String otherwise) {
+        List<String> lacked = new LevelHistory(node.history(), node.settings()).lackedBy(build.id(), cells);
+        if (!lacked.isEmpty()) {
+            throw Obstacle.refused("%s does not define %s, which this span has as a level, so %s"
+                    .formatted(version, String.join(" or ", lacked), otherwise));
+        }
     }
 
     /** Whether it names a tenant that has no rows there, and whose invoice is neither held up nor incomplete. */
@@ -119,11 +137,18 @@ public record Restatement(RestateHost node, String version, Build build) {
         }
         RestateBounds.requireWholeRestatedWindows(asked.span(), restated, node.settings());
         keepBuild();
-        for (Target each : restated) {
-            Target both = new Target(
-                    Math.max(each.fromS(), asked.fromS()),
-                    Math.min(each.untilS(), asked.untilS()),
-                    each.tenant() == null ? asked.tenant() : each.tenant());
+        List<Target> parts = restated.stream()
+                .map(each -> new Target(
+                        Math.max(each.fromS(), asked.fromS()),
+                        Math.min(each.untilS(), asked.untilS()),
+                        each.tenant() == null ? asked.tenant() : each.tenant()))
+                .toList();
+        requireLevelsOf(
+                parts.stream()
+                        .map(part -> part.cells(node.settings().windowsS()))
+                        .reduce(Cells.NONE, Cells::union),
+                "no backfill could start or stop it there. Deploy a version that defines all of the span's levels, and name that one");
+        for (Target both : parts) {
             Cut after = node.revise(new Revise.HandOver(new Revise.Asked(both, build.id(), sentS)));
             if (Head.of(both, after.heads())
                     .filter(head -> head.build().equals(build.id()))

@@ -1,5 +1,6 @@
 package dev.switchyard.server.audit;
 
+import dev.switchyard.core.backup.History;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Selection;
@@ -139,6 +140,11 @@ public final class RemoteRestating implements RestateHost {
     @Override
     public Cut cut() {
         return await(ledger.adjustments().cut());
+    }
+
+    @Override
+    public History history() {
+        return await(ledger.history());
     }
 
     @Override

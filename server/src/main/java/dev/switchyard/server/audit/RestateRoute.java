@@ -71,7 +71,7 @@ public final class RestateRoute implements AutoCloseable {
     public List<Route> routes() {
         return List.of(
                 Route.post("/v1/restate", Access.OPERATE, this::post)
-                        .withQuery("from", "to", "tenant", "with", "dry_run", "log_time"),
+                        .withQuery("from", "to", "tenant", "with", "dry_run", "end_levels", "log_time"),
                 Route.get(
                         "/v1/restate",
                         Access.OPERATE,
@@ -146,8 +146,9 @@ public final class RestateRoute implements AutoCloseable {
         }
         Restatement restatement = restatement(request);
         boolean dryRun = request.flag("dry_run");
+        boolean mayEndLevels = request.flag("end_levels");
         long sentS = sentS(request);
-        Supplier<Object> work = () -> restatement.run(target, dryRun, sentS);
+        Supplier<Object> work = () -> restatement.run(target, dryRun, mayEndLevels, sentS);
         return dryRun ? inTurn(work) : afterItsSecond(sentS).thenCompose(passed -> inTurn(work));
     }
 

@@ -86,8 +86,10 @@ record WindowMaker(Window window, Era era, long foundedS, List<Era> earlier, boo
         return order.reach() != null && order.reach().whole() && !Build.isOlder(order.build(), span.build());
     }
 
+    /** A hand-over of later backfills computes nothing again, so it must not change which windows a period reads. */
     private Stream<Head> restaters() {
         return era.heads()
+                .filter(span -> !span.onlyBackfills())
                 .filter(span -> span.number() > 0 && span.fromS() < window.endS() && window.startS() < span.untilS());
     }
 

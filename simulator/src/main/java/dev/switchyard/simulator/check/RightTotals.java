@@ -132,7 +132,7 @@ record RightTotals(
     private Outcomes billed(Usage event, Window window, @Nullable Map<String, String> restatedWith) {
         List<Map<String, String>> jobs = new ArrayList<>();
         for (Restatements.Attempt attempt : books.restatements.touching(window, tenant, read.endedMs())) {
-            if (attempt.mayCover(window) && attempt.onlyBackfills) {
+            if (attempt.mayCover(window) && attempt.onlyBackfills && !losesLevels(attempt.job, window)) {
                 jobs.add(attempt.job);
             }
         }
@@ -140,6 +140,10 @@ record RightTotals(
                 ? books.recipes.backfill(event, window, recomputedByMs)
                 : Recipes.billed(event, List.of(restatedWith));
         return jobs.isEmpty() ? usual : usual.or(Recipes.billed(event, jobs));
+    }
+
+    private boolean losesLevels(Map<String, String> job, Window window) {
+        return !job.containsKey("gauges") && jobs(window).stream().allMatch(speaker -> speaker.containsKey("gauges"));
     }
 
     private boolean hasPartInBackup(Window window) {

@@ -69,10 +69,10 @@ class LevelsTest {
             assertBilled(postgres, to.minusSeconds(6), to, "vcpu_seconds asia 6000");
 
             // That window has no event, so only the fact that v1 does not define the level changes.
-            assertThat(CLUSTER.run("restate", "--from", to.minusSeconds(4), "--to", to, "--with", "v1", "--dry-run")
+            assertThat(CLUSTER.run("restate", "--from", to.minusSeconds(4), "--to", to, "--with", "v1")
                             .stderr())
-                    .contains("level of vcpu_seconds");
-            CLUSTER.done("restate", "--from", to.minusSeconds(4), "--to", to, "--with", "v1");
+                    .contains("v1 does not define vcpu_seconds");
+            CLUSTER.done("restate", "--from", to.minusSeconds(4), "--to", to, "--with", "v1", "--end-levels");
             assertBilled(postgres, to.minusSeconds(6), to, "vcpu_seconds asia 2000");
             CLUSTER.done("restate", "--from", to.minusSeconds(4), "--to", to, "--with", "v3", "--tenant", "acme");
             assertBilled(postgres, to.minusSeconds(6), to, "vcpu_seconds asia 6000");

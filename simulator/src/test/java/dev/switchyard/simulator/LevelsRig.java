@@ -1,0 +1,134 @@
+package dev.switchyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.revision.Target;
+import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Verdict;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.simulator.check.Usage;
+import dev.switchyard.simulator.node.ApiCall;
+import dev.switchyard.simulator.world.World;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** A simulated cluster with no faults, and one tenant with one machine. Each call returns once it is answered. */
+final class LevelsRig {
+    /** With these the job also sets the level {@link #LEVEL} to each event's amount. */
+    static final Map<String, String> WITH_LEVELS = Map.of("gauges", "on");
+
+    static final String LEVEL = "running";
+
+    private final World world = new World(new SplittableRandom(1), Simulation.START_MS, line -> {});
+    private final Settings settings;
+    private Simulation simulation;
+    private int sent;
+
+    LevelsRig(long maxFutureS) {
+        world.dwellsOnCorrections = true;
+        settings = new Settings(List.of(2L, 20L), 2, maxFutureS, 1, 1, 1, 1, 1, 1);
+        simulation = new Simulation(world, settings, new Retention(600, Map.of()), 3, WITH_LEVELS, null, null);
+        world.runFor(10_000);
+    }
+
+    void loseAndRestore() {
+        adopt(simulation.moveAfterLoss(new Faults(simulation)));
+    }
+
+    void moveAsPlanned() {
+        adopt(simulation.moveAsPlanned(new Faults(simulation)));
+    }
+
+    private void adopt(Simulation restored) {
+        simulation = restored;
+        world.runFor(10_000);
+    }
+
+    void done(Command command) {
+        assertThat(this.<Outcome>answer(to -> simulation.client.command(command, to)))
+                .matches(Outcome::succeeded);
+    }
+
+    void rampTo(String version, Map<String, String> job) {
+        done(new Command.Deploy(version, null, job));
+        done(Command.RampSet.of(version, 100, Command.By.BUCKETS));
+    }
+
+    /** Returns it once it has opened. */
+    Window nextLarge() {
+        Window next = Window.containing(settings.largestS(), nowS() + settings.largestS());
+        simulation.await("a window to open", () -> nowS() >= next.startS());
+        return next;
+    }
+
+    Window sealed(Window window) {
+        simulation.await("a seal", () -> simulation.referee.ledger().reads().isSealed(window));
+        return window;
+    }
+
+    void awaitTime(long timeS) {
+        simulation.await("a log time", () -> nowS() >= timeS);
+    }
+
+    long nowS() {
+        return simulation.referee.decisions.timeS();
+    }
+
+    Verdict send(long timeS, int amount) {
+        Usage event = new Usage(
+                new Usage.Identity("acme", "calls", "edge", "e" + ++sent),
+                EventFormat.nanos(timeS, 0),
+                BigDecimal.valueOf(amount));
+        // By other ids the job ends the level, or lets it expire.
+        int hash = event.identity().id().hashCode();
+        return hash % 4 == 0 || hash % 3 == 0
+                ? send(timeS, amount)
+                : answer(to -> simulation.client.send(List.of(event), true, (same, verdict) -> to.accept(verdict)));
+    }
+
+    ApiCall dated(String path, Window span) {
+        return ApiCall.to(path).between(span.startS(), span.endS()).with("log_time", Instant.ofEpochSecond(nowS()));
+    }
+
+    ApiCall.Reply handOver(Window span, String version, Map<String, String> job) {
+        simulation.referee.books.restatements.handedOver(Target.of(span), version, job);
+        return call(dated("/v1/restate/later-backfills", span).with("with", version));
+    }
+
+    static ApiCall usage(Window span) {
+        return ApiCall.to("/v1/usage").with("tenant", "acme").between(span.startS(), span.endS());
+    }
+
+    /** The meter's adjusted value. */
+    long billed(ApiCall usage, String meter) {
+        ApiCall.Reply reply = call(usage);
+        assertThat(reply).matches(ApiCall.Reply::isOk);
+        return reply.json()
+                .required("adjusted_totals")
+                .valueStream()
+                .filter(row -> row.required("meter").asText().equals(meter))
+                .mapToLong(
+                        row -> row.required(row.has("value") ? "value" : "sum").asLong())
+                .sum();
+    }
+
+    ApiCall.Reply call(ApiCall call) {
+        return answer(to -> simulation.client.call(call, to));
+    }
+
+    private <T> T answer(Consumer<Consumer<T>> question) {
+        CompletableFuture<T> answer = new CompletableFuture<>();
+        question.accept(answer::complete);
+        simulation.await("an answer", answer::isDone);
+        return answer.join();
+    }
+}
