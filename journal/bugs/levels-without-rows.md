@@ -11,7 +11,6 @@ older code takes a window's rows for its whole bill, and a level bills without a
 | A cluster was lost just after `rollback --recompute`. Restored from its archive, it billed machines whose stops no build saw. | The newest build computed the last windows again, but its levels held only from the patch on. | They hold from the first such window. |
 | `period_totals` refused a distinct count for good, in one of four runs. A window had 6 of about 60 members. | The sink copied a backfill, the window sealed, and the sink asked only for the tenants that the schema knew by then. | It names tenants only if the schema has the sealed window. |
 
-**Left as it is.** An event that `where` passes over could end its key's level. But with `"where": {"resource": "cpu"}`, each report of a machine's memory would
-then end its CPU. So a bare `--expect-diff` still lets a narrower `where` strand machines, and the manual says to use a new name.
+A bare `--expect-diff` still let a narrower `where` strand machines, until [such a build was refused](levels-that-never-end.md).
 
 **Tests.** `DifferencesTest`, `RelivedControlTest` and `LevelsTest`.

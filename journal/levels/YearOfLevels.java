@@ -1,3 +1,4 @@
+import dev.switchyard.job.LevelSource;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.backup.*;
 import dev.switchyard.core.control.cluster.Retention;
@@ -83,7 +84,7 @@ public class YearOfLevels {
         Settings settings = Settings.of(List.of(60L, 3600L), 900, 300, 2, 6);
         long sealedS = firstS + 3600L * HOURS + 900;
         Routing routing = Timeline.founding("v1", false)
-                .withLevels(new LevelMeters("v1", "v1-b0", 0, List.of("vcpu_seconds")), settings)
+                .withLevels(new LevelMeters("v1", "v1-b0", 0, List.of(new LevelSource("vcpu_seconds", "vm", "vm_id, vcpus"))), settings)
                 .routing();
         Era era = new Era(sealedS, routing, Map.of("v1", sealedS), Long.MIN_VALUE);
         try (OutputStream out = new BufferedOutputStream(new FileOutputStream(file))) {

@@ -15,10 +15,11 @@ public interface Job {
     default void configure(Map<String, String> settings) {}
 
     /**
-     * The names of the {@linkplain Meter#level levels} that it sets, asked after {@link #configure}. Any other level ends
-     * where this job takes over, since it would not see that one stop.
+     * The {@linkplain Meter#level levels} that it sets, asked after {@link #configure}. Any other level ends where this job
+     * takes over, since it would not see that one stop. For the same reason, it fails on an event of a source's type for
+     * which it does not call {@link Meters#setLevel}.
      */
-    default Set<String> levels() {
+    default Set<LevelSource> levels() {
         return Set.of();
     }
 

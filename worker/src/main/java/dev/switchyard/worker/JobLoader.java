@@ -2,7 +2,7 @@ package dev.switchyard.worker;
 
 import dev.switchyard.core.worker.StockJob;
 import dev.switchyard.job.Job;
-import dev.switchyard.job.internal.Labels;
+import dev.switchyard.job.LevelSource;
 import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -26,7 +26,7 @@ final class JobLoader {
 
     private final Supplier<Job> instances;
     private final Map<String, String> settings;
-    private final List<String> levels;
+    private final List<LevelSource> levels;
     private final Consumer<IllegalStateException> onSpoiled;
     /** Null for the stock job, which keeps no state. */
     private final @Nullable Witness witness;
@@ -43,10 +43,7 @@ final class JobLoader {
         instances = jar == null ? StockJob::new : provider(Path.of(jar));
         long beganAtNanos = System.nanoTime();
         Job first = configured(instances);
-        levels = first.levels().stream()
-                .map(meter -> Labels.name("a level", meter))
-                .sorted()
-                .toList();
+        levels = List.copyOf(first.levels());
         if (jar == null) {
             witness = null;
             return;
@@ -55,7 +52,7 @@ final class JobLoader {
         witness = new Witness(inContextOf(own), onSpoiled, new SplittableRandom(), System::nanoTime);
     }
 
-    List<String> levels() {
+    List<LevelSource> levels() {
         return levels;
     }
 

@@ -106,7 +106,12 @@ public final class WorkerMain {
                 Kind.LEVELS,
                 0,
                 0,
-                levels.putList(jobs.levels(), levels::putString).bytes()));
+                levels.putList(
+                                jobs.levels(),
+                                source -> levels.putString(source.meter())
+                                        .putString(source.type())
+                                        .putString(source.fields()))
+                        .bytes()));
         // A table that doubles needs three times its size for a moment.
         RowBudget budget = new RowBudget(Runtime.getRuntime().maxMemory() / 5);
         Path scratch = Path.of(System.getProperty("java.io.tmpdir"));

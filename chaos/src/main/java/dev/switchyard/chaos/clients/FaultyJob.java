@@ -3,6 +3,7 @@ package dev.switchyard.chaos.clients;
 import dev.switchyard.chaos.history.Gauge;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
+import dev.switchyard.job.LevelSource;
 import dev.switchyard.job.Meter;
 import dev.switchyard.job.Meters;
 import java.math.BigDecimal;
@@ -41,8 +42,8 @@ public final class FaultyJob implements Job {
     }
 
     @Override
-    public Set<String> levels() {
-        return Set.of(Gauge.LEVEL);
+    public Set<LevelSource> levels() {
+        return Set.of(new LevelSource(Gauge.LEVEL, Gauge.TYPE, "user, level"));
     }
 
     @Override

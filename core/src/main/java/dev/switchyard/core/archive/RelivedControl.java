@@ -115,7 +115,7 @@ public final class RelivedControl {
         return levels == null
                 ? null
                 : new LevelMeters(
-                        levels.version(), levels.build(), Math.min(levels.fromS(), relivedFromS), levels.meters());
+                        levels.version(), levels.build(), Math.min(levels.fromS(), relivedFromS), levels.sources());
     }
 
     /** By the ids that a restored ledger's heads name. A file brought no builds, and its ids may come again, so those stay without. */

@@ -5,6 +5,7 @@ import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LevelMeters;
+import dev.switchyard.job.LevelSource;
 import dev.switchyard.protocol.GroupId;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,7 @@ public sealed interface Change {
     record Replace(long revision, String version, Map<String, Long> sealedS, long logAfterS) implements Change {}
 
     /** Workers have loaded a new build, or cannot. */
-    record Loaded(String version, String build, @Nullable String error, List<String> levels) implements Change {}
+    record Loaded(String version, String build, @Nullable String error, List<LevelSource> levels) implements Change {}
 
     /** Workers have loaded the build that the cluster was founded with, and it defines levels. */
     record FoundingLevels(LevelMeters levels) implements Change {}

@@ -74,6 +74,11 @@ public record Config(
         return id.equals(FIRST_BUILD) && versions.get(0).build().id().equals(id);
     }
 
+    /** Or may have. A restore adds to the id under which a build is kept. */
+    boolean hasRestated(String build) {
+        return keptBuilds.keySet().stream().anyMatch(id -> id.equals(build) || id.startsWith(build + "+"));
+    }
+
     /** Those whose jars must stay. */
     public List<Build> allBuilds() {
         return Stream.concat(builds().values().stream(), keptBuilds.values().stream())

@@ -1,8 +1,10 @@
 package dev.switchyard.core.control;
 
+import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Tells an operator of the levels that a change of owner or build will end. No event need come to show it. */
@@ -40,6 +42,27 @@ public final class EndingLevels {
                 ? null
                 : "it does not define " + String.join(" or ", ending)
                         + ", so every running level of that would end; if that is meant, roll back, or deploy it under a new name and ramp to that";
+    }
+
+    /**
+     * Why the build cannot be taken, since it or another would miss some stops; empty if it can. A definition that has set no
+     * level and no longer can, such as a slip that shadowing showed, does not bind the name.
+     */
+    static Optional<String> objectionToSources(Routing routing, Config config, LevelMeters build) {
+        Stream<LevelMeters> deployed = config.builds().keySet().stream()
+                .filter(version -> !version.equals(build.version()))
+                .flatMap(version -> routing.newestLevelsOf(version).stream());
+        // A backup's levels were compared with those of the build that awaited it.
+        Stream<LevelMeters> awaiting =
+                config.past() == null ? Stream.empty() : routing.newestLevelsOf(config.base()).stream();
+        Stream<LevelMeters> restaters = routing.levels().stream().filter(old -> config.hasRestated(old.build()));
+        List<LevelMeters> binding = Stream.of(deployed, awaiting, routing.levelsOfOwners().stream(), restaters)
+                .flatMap(some -> some)
+                .toList();
+        return LevelMeters.conflict(binding, List.of(build))
+                .map(
+                        conflict -> conflict
+                                + "; give the changed meter a new name, and then send what is running, or restate from its start");
     }
 
     /** The guard compares rows, and a level that ends with no event makes none. */

@@ -51,6 +51,10 @@ final class RestoreRules {
                     versionsWithLevelsFromTheStart(command.epochs())
                             .containsAll(versionsWithLevelsFromTheStart(own.epochs())),
                     "this cluster's job defines levels that the archive's first did not; found it with --stock-job");
+            Refusal.ifAny(LevelMeters.conflict(new Routing(command.epochs()).levelsOfOwners(), own.levels())
+                    .map(conflict -> "in the archive, " + conflict
+                            + "; found a cluster with --stock-job, and deploy nothing before the restore")
+                    .orElse(null));
             long lastS = past.ticks().get(past.ticks().size() - 1).lastS();
             Refusal.unless(
                     lastS < state.timeS(), "the archive reaches to " + Words.time(lastS) + ", which is not past yet");
@@ -97,6 +101,12 @@ final class RestoreRules {
                         last.guard(),
                         LedgerOrder.fence(version.name(), 0, build.id()),
                         state.settings);
+                // A restatement's levels are found by its build's id.
+                state.timeline
+                        .routing()
+                        .newestLevelsOf(version.name())
+                        .map(levels -> new LevelMeters(version.name(), build.id(), state.timeS(), levels.sources()))
+                        .ifPresent(levels -> state.timeline = state.timeline.withLevels(levels, state.settings));
             }
         }
         state.config = state.config.with(

@@ -4,8 +4,10 @@ import dev.switchyard.core.control.JobVersion.Stage;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.LevelMeters;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.job.LevelSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -92,23 +94,36 @@ final class VersionRules {
         }
         state.config = state.config.withVersion(new JobVersion(name, build, Stage.DEPLOYED, null));
         state.setUnfenced(name, true);
-        noteLevels(name, build, state.timeline.routing().levelsOf(like));
+        noteLevels(fromNow(
+                name,
+                build,
+                state.timeline
+                        .routing()
+                        .newestLevelsOf(like)
+                        .map(LevelMeters::sources)
+                        .orElse(List.of())));
         state.note(actor, "patch", name + " to " + describe(build) + ", like " + like, null);
         new RampRules(state, actor).rebuilt(name);
         return build;
     }
 
-    private void noteLevels(String version, Build build, List<String> meters) {
+    private LevelMeters fromNow(String version, Build build, List<LevelSource> sources) {
+        // Until a restore opens the cluster, no earlier build can have missed an event.
+        return new LevelMeters(
+                version, build.id(), state.timeline.routing().neverOpened() ? 0 : state.timeS(), sources);
+    }
+
+    private void noteLevels(LevelMeters levels) {
+        String version = levels.version();
         state.timeline.routing().levelsOf(version).stream()
-                .filter(meter -> !meters.contains(meter))
+                .filter(meter -> !levels.meters().contains(meter))
                 .forEach(meter -> state.note(
                         actor,
                         "levels_end",
-                        meter + " ends in " + version + "'s windows, since build " + build.id() + " does not define it",
+                        meter + " ends in " + version + "'s windows, since build " + levels.build()
+                                + " does not define it",
                         null));
-        // Until a restore opens the cluster, no earlier build can have missed an event.
-        long fromS = state.timeline.routing().neverOpened() ? 0 : state.timeS();
-        state.timeline = state.timeline.withLevels(new LevelMeters(version, build.id(), fromS, meters), state.settings);
+        state.timeline = state.timeline.withLevels(levels, state.settings);
     }
 
     void founded(LevelMeters levels) {
@@ -128,13 +143,16 @@ final class VersionRules {
         if (build == null || !build.id().equals(loaded.build())) {
             return;
         }
+        Routing routing = state.timeline.routing();
+        LevelMeters levels = fromNow(version.name(), build, loaded.levels());
         String error = loaded.error() != null
                 ? loaded.error()
-                : EndingLevels.objectionToPatch(state.timeline.routing(), version.name(), loaded.levels());
+                : EndingLevels.objectionToSources(routing, state.config, levels)
+                        .orElse(EndingLevels.objectionToPatch(routing, version.name(), levels.meters()));
         if (error == null) {
             state.config = state.config.withVersion(new JobVersion(version.name(), build, Stage.DEPLOYED, null));
             state.setUnfenced(version.name(), !first);
-            noteLevels(version.name(), build, loaded.levels());
+            noteLevels(levels);
             state.note(actor, "build_ready", version.name() + " runs build " + build.id(), null);
             new RampRules(state, actor).rebuilt(version.name());
         } else {

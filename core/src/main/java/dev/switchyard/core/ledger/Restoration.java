@@ -14,6 +14,7 @@ import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.revision.RevisionBook;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -26,6 +27,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -320,6 +322,7 @@ final class Restoration {
         if (history.newest().relivedFromS() != null) {
             return;
         }
+        requireSameLevels(history);
         // Else this cluster could have accepted an event for a window that the backup holds as sealed.
         if ((!clocksJumped && history.eras().stream().anyMatch(era -> era.timeS() > progress.firstTickS()))
                 || Math.max(history.position(), start.adjustedThrough()) >= leastPosition()) {
@@ -334,6 +337,19 @@ final class Restoration {
         if (nothingLost && history.unsealed() > 0) {
             throw new MalformedException("--nothing-lost cannot be true: " + history.unsealed()
                     + " windows had events but were not sealed when the backup was taken");
+        }
+    }
+
+    private void requireSameLevels(History history) {
+        Routing own = progress.routing();
+        List<LevelMeters> present = own.levels().stream()
+                .flatMap(build -> own.newestLevelsOf(build.version()).stream())
+                .toList();
+        Optional<String> conflict =
+                LevelMeters.conflict(history.newest().routing().levelsOfOwners(), present);
+        if (conflict.isPresent()) {
+            throw new MalformedException(
+                    "in the backup, " + conflict.get() + "; found a cluster with the old one's --meters or --jar");
         }
     }
 

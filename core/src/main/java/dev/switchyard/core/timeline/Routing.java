@@ -4,10 +4,14 @@ import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Widths;
 import dev.switchyard.protocol.Window;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,12 +56,38 @@ public record Routing(List<Epoch> epochs) {
 
     /** The levels that the version's newest build defines. It needs every epoch. */
     public List<String> levelsOf(String version) {
-        List<String> meters = List.of();
+        return newestLevelsOf(version).map(LevelMeters::meters).orElse(List.of());
+    }
+
+    /** Empty if none of its builds has defined any. */
+    public Optional<LevelMeters> newestLevelsOf(String version) {
+        return levels().stream()
+                .filter(build -> build.version().equals(version))
+                .reduce((older, newer) -> newer);
+    }
+
+    /** Those of every build, oldest first. */
+    public List<LevelMeters> levels() {
+        return epochs.stream().map(Epoch::levels).filter(Objects::nonNull).toList();
+    }
+
+    /** Those of the builds that a version had when it first owned a bucket, or has had since. */
+    public List<LevelMeters> levelsOfOwners() {
+        Set<String> owners = new HashSet<>();
+        List<LevelMeters> builds = new ArrayList<>();
         for (Epoch epoch : epochs) {
-            LevelMeters levels = epoch.levels();
-            meters = levels != null && levels.version().equals(version) ? levels.meters() : meters;
+            // A cluster that awaits a restore has taken no event.
+            if (!epoch.closed()) {
+                owners.addAll(epoch.owners().keySet());
+            }
+            LevelMeters next = epoch.levels();
+            if (next != null) {
+                boolean replacesUnused = next.fromS() == 0 || !owners.contains(next.version());
+                builds.removeIf(old -> replacesUnused && old.version().equals(next.version()));
+                builds.add(next);
+            }
         }
-        return meters;
+        return builds.stream().filter(build -> owners.contains(build.version())).toList();
     }
 
     /** Whether any build has ever defined one. It needs every epoch. */

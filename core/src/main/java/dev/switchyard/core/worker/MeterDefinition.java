@@ -2,6 +2,7 @@ package dev.switchyard.core.worker;
 
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.job.Event;
+import dev.switchyard.job.LevelSource;
 import dev.switchyard.job.Meter;
 import dev.switchyard.job.Meters;
 import dev.switchyard.job.internal.Labels;
@@ -12,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param by the fields that are its dimensions
  * @param where by field, the texts of which an event must have one
  * @param key for a level, the field that says whose level it is
+ * @param endsOthers whether an event that {@code where} does not take ends its key's level
  */
 record MeterDefinition(
         Meter meter,
@@ -29,15 +33,21 @@ record MeterDefinition(
         List<String> by,
         Map<String, Set<String>> where,
         @Nullable String key,
-        @Nullable Duration expires) {
+        @Nullable Duration expires,
+        boolean endsOthers) {
     private static final String AMOUNT = "value";
 
+    /** How an event stands to {@code where}. */
+    private enum Match {
+        TAKEN,
+        LACKS_A_FIELD,
+        HAS_ANOTHER_VALUE
+    }
+
     void addTo(Meters meters, Event event, Map<String, ?> data, @Nullable BigDecimal scale) {
-        for (Map.Entry<String, Set<String>> wanted : where.entrySet()) {
-            String found = Labels.value(label(event, data, wanted.getKey()));
-            if (found == null || !wanted.getValue().contains(found)) {
-                return;
-            }
+        Match match = match(event, data);
+        if (match != Match.TAKEN && !endsLevel(match, data)) {
+            return;
         }
         Meter row = meter;
         for (String dimension : by) {
@@ -47,13 +57,45 @@ record MeterDefinition(
             meters.addDistinct(row, label(event, data, value));
             return;
         }
-        BigDecimal sent = amountOf(field(data, value));
+        BigDecimal sent = match == Match.TAKEN ? amountOf(field(data, value)) : BigDecimal.ZERO;
         BigDecimal amount = sent == null || scale == null ? sent : sent.multiply(scale);
         if (key == null) {
             meters.add(row, amount);
         } else {
             meters.setLevel(row, label(event, data, key), amount, expires);
         }
+    }
+
+    private Match match(Event event, Map<String, ?> data) {
+        Match match = Match.TAKEN;
+        for (Map.Entry<String, Set<String>> wanted : where.entrySet()) {
+            String found = Labels.value(label(event, data, wanted.getKey()));
+            if (found == null) {
+                match = Match.LACKS_A_FIELD;
+            } else if (!wanted.getValue().contains(found)) {
+                return Match.HAS_ANOTHER_VALUE;
+            }
+        }
+        return match;
+    }
+
+    /** For an event that is not taken. A stop often has no field but its key and its zero. */
+    private boolean endsLevel(Match match, Map<String, ?> data) {
+        if (key == null || match == Match.HAS_ANOTHER_VALUE) {
+            return endsOthers;
+        }
+        BigDecimal sent = amountOf(field(data, value));
+        return sent != null && (endsOthers || sent.signum() == 0);
+    }
+
+    /** For a level: all that decides whether an event reaches a key. A {@code where} that ends the others hides no stop. */
+    LevelSource source() {
+        Map<String, Set<String>> hiding = new TreeMap<>();
+        if (!endsOthers) {
+            where.forEach((field, texts) -> hiding.put(field, new TreeSet<>(texts)));
+        }
+        return new LevelSource(
+                meter.name(), type, key + ", " + value + (hiding.isEmpty() ? "" : ", only where " + hiding));
     }
 
     /** A job's {@code data} has the event's amount as a number, even if it was sent as a string. */

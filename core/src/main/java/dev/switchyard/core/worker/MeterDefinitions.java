@@ -29,9 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class MeterDefinitions {
     public static final String SETTING = "meters";
 
+    private static final String OTHERWISE = "otherwise";
     private static final String VERBATIM = "verbatim";
     private static final List<String> KEYS =
-            List.of("name", "type", "value", "aggregate", "by", "where", "key", "expires", VERBATIM);
+            List.of("name", "type", "value", "aggregate", "by", "where", OTHERWISE, "key", "expires", VERBATIM);
     /** JSONPath, jq, a JSON pointer, a path from the event's top, or an index. */
     private static final Pattern OTHER_SYNTAX = Pattern.compile("^(\\$[.\\[]|[./]|data[.\\[])|\\[(\\d*|\\*)]");
 
@@ -135,7 +136,18 @@ public final class MeterDefinitions {
                 dimensions(json, meter),
                 conditions(json.path("where")),
                 isLevel ? text(json, "key") : null,
-                json.has("expires") ? expiry(text(json, "expires")) : null);
+                json.has("expires") ? expiry(text(json, "expires")) : null,
+                endsOthers(json, isLevel));
+    }
+
+    private static boolean endsOthers(JsonNode json, boolean isLevel) {
+        if (!json.has(OTHERWISE)) {
+            return false;
+        }
+        require(isLevel, "'otherwise' needs \"aggregate\": \"level\"");
+        String word = text(json, OTHERWISE);
+        require(word.equals("end") || word.equals("ignore"), "'otherwise' must be \"end\" or \"ignore\"");
+        return word.equals("end");
     }
 
     private static Duration expiry(String text) {

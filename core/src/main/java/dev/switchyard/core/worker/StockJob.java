@@ -2,6 +2,7 @@ package dev.switchyard.core.worker;
 
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
+import dev.switchyard.job.LevelSource;
 import dev.switchyard.job.Meters;
 import dev.switchyard.protocol.Amount;
 import java.math.BigDecimal;
@@ -45,11 +46,11 @@ public final class StockJob implements Job {
     }
 
     @Override
-    public Set<String> levels() {
+    public Set<LevelSource> levels() {
         return definitions.values().stream()
                 .flatMap(List::stream)
                 .filter(definition -> definition.key() != null)
-                .map(definition -> definition.meter().name())
+                .map(MeterDefinition::source)
                 .collect(Collectors.toSet());
     }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.job.LevelSource;
 import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param crashes how often the process has died or hung, with this build, while the node stayed up
  * @param stuck the events that the job cannot get past, at most one a log
  * @param busyShare the share of the last few seconds that its busiest thread spent computing, 0 to 1
- * @param levels those that the build defines, in order, once it is ready
+ * @param levels those that the build defines, once it is ready
  */
 public record WorkerReport(
         Lane lane,
@@ -30,7 +31,7 @@ public record WorkerReport(
         double busyShare,
 
         @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-        List<String> levels) {
+        List<LevelSource> levels) {
 
     public WorkerReport(
             Lane lane,

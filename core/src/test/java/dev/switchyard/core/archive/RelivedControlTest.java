@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.job.LevelSource;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,6 +25,6 @@ class RelivedControlTest {
     }
 
     private static LevelMeters cpuFrom(long timeS) {
-        return new LevelMeters("v1", "v1-b1", timeS, List.of("cpu"));
+        return new LevelMeters("v1", "v1-b1", timeS, List.of(new LevelSource("cpu", "vm", "id, value")));
     }
 }

@@ -38,6 +38,7 @@ import dev.switchyard.core.worker.StockJob;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.job.Job;
+import dev.switchyard.job.LevelSource;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -130,7 +131,7 @@ class BackfillerTest implements Backfiller.Host {
     @Test
     void aRetiredOwnerComputesJustTheLevelsThatTodaysBaseLacks() {
         meterCount = 2;
-        List<String> levels = List.of(meter(0));
+        List<LevelSource> levels = List.of(new LevelSource(meter(0), "m", "id, value"));
         timeline = timeline.withLevels(new LevelMeters("v1", "v1-b0", 0, levels), SETTINGS)
                 .withLevels(new LevelMeters("v2", "v2-b0", 0, levels), SETTINGS)
                 .withEpoch(Map.of("v2", BucketSet.ALL), Map.of(), SETTINGS);

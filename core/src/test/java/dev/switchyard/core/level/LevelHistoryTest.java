@@ -11,6 +11,7 @@ import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.Tenants;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.job.LevelSource;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
@@ -88,7 +89,16 @@ class LevelHistoryTest {
     }
 
     private void patch(String build, long atS, String... meters) {
-        timeline = timeline.withTick(atS).withLevels(new LevelMeters("v1", build, atS, List.of(meters)), SETTINGS);
+        timeline = timeline.withTick(atS)
+                .withLevels(
+                        new LevelMeters(
+                                "v1",
+                                build,
+                                atS,
+                                Stream.of(meters)
+                                        .map(meter -> new LevelSource(meter, "vm", "id, value"))
+                                        .toList()),
+                        SETTINGS);
     }
 
     private LevelHistory history() {

@@ -6,10 +6,12 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.job.LevelSource;
 import dev.switchyard.protocol.Settings;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AbsentOwnersTest {
@@ -18,7 +20,7 @@ class AbsentOwnersTest {
 
     private final Routing renamed = foundedWith("cpu")
             .withTick(4000)
-            .withLevels(new LevelMeters("v2", "v2-b1", 4000, List.of("vcpus")), SETTINGS)
+            .withLevels(new LevelMeters("v2", "v2-b1", 4000, sources("vcpus")), SETTINGS)
             .withEpoch(Map.of("v2", BucketSet.ALL), Map.of(), SETTINGS)
             .routing();
 
@@ -44,7 +46,13 @@ class AbsentOwnersTest {
                 .toList();
     }
 
+    private static List<LevelSource> sources(String... meters) {
+        return Stream.of(meters)
+                .map(meter -> new LevelSource(meter, "vm", "id, value"))
+                .toList();
+    }
+
     private static Timeline foundedWith(String... levels) {
-        return Timeline.founding("v1", false).withLevels(new LevelMeters("v1", "v1-b0", 0, List.of(levels)), SETTINGS);
+        return Timeline.founding("v1", false).withLevels(new LevelMeters("v1", "v1-b0", 0, sources(levels)), SETTINGS);
     }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchyard.job.LevelSource;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.MalformedException;
@@ -58,7 +59,13 @@ class EpochJsonTest {
                     number < 9 ? null : new LogCount(12, 4_000_000_009L),
                     number < 20 ? null : 2,
                     number % 3 == 0,
-                    number % 7 == 0 ? new LevelMeters("v2", "v2-b4", 4_000_000_001L, List.of("vcpu_seconds")) : null,
+                    number % 7 == 0
+                            ? new LevelMeters(
+                                    "v2",
+                                    "v2-b4",
+                                    4_000_000_001L,
+                                    List.of(new LevelSource("vcpu_seconds", "vm", "vm_id, vcpus")))
+                            : null,
                     number < 25 ? null : Widths.NONE.with(Map.of(7, 4), 2, 4_000_000_025L)));
         }
         assertThat(epochs).allMatch(epoch -> EpochJson.epoch(Json.encode(epoch)).equals(epoch));

@@ -6,12 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.RandomEvents.Sample;
 import dev.switchyard.core.rows.Row;
+import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
+import dev.switchyard.job.LevelSource;
+import dev.switchyard.job.Meter;
+import dev.switchyard.job.Meters;
+import dev.switchyard.job.testing.JobTester;
+import dev.switchyard.job.testing.TestEvent;
 import dev.switchyard.protocol.EventFormat;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +90,49 @@ class MetersTest {
                 event("vm", 2, null, "{'id':'a'}"),
                 event("vm", 3, BigDecimal.ONE, "{'id':null}"));
         assertThat(shown(job, events)).containsExactly("vcpus level {} 4 2 null");
-        assertThat(job.levels()).containsExactly("vcpus");
+        assertThat(job.levels()).containsExactly(new LevelSource("vcpus", "vm", "id, value"));
+    }
+
+    /** A paid machine has 4 from second 0 on, its next event is at second 10, and the span ends at second 100. */
+    @ParameterizedTest
+    @CsvSource({
+        "end, paid, 2, 220",
+        "end, free, 4, 40",
+        "end, free, 0, 40",
+        "end, free, , 40",
+        "end, , 0, 40",
+        "end, , 4, 40",
+        "end, , , 400",
+        "ignore, paid, 2, 220",
+        "ignore, free, 4, 400",
+        "ignore, free, 0, 400",
+        "ignore, , 0, 40",
+        "ignore, , 2, 400",
+        "ignore, , , 400"
+    })
+    void anEventThatWhereDoesNotTakeEndsItsKeyIfTheMeterSaysSoOrItIsABareStop(
+            String otherwise, @Nullable String tier, @Nullable Integer vcpus, BigDecimal billed) {
+        TestEvent ofMachine = TestEvent.of("acme", "vm", 1).withData("id", "a");
+        TestEvent start =
+                ofMachine.withTime(Instant.EPOCH).withData("tier", "paid").withData("vcpus", 4);
+        TestEvent next = ofMachine
+                .withTime(Instant.ofEpochSecond(10))
+                .withData("tier", tier)
+                .withData("vcpus", vcpus);
+
+        assertThat(testerOf(level("'value':'vcpus','where':{'tier':'paid'},'otherwise':'" + otherwise + "'"))
+                        .runUntil(Instant.ofEpochSecond(100), start, next))
+                .singleElement()
+                .satisfies(total -> assertThat(total.value()).isEqualByComparingTo(billed));
+    }
+
+    @Test
+    void aLevelsSourceHasJustWhatCouldHideAStop() {
+        assertThat(level("'by':['zone'],'expires':'1h','where':{'tier':'a'},'otherwise':'end'")
+                        .levels())
+                .isEqualTo(level("'where':{}").levels());
+        assertThat(level("'value':'n','where':{'tier':['b','a',2.50]}").levels())
+                .containsExactly(new LevelSource("cpu", "vm", "id, n, only where {tier=[2.5, a, b]}"));
     }
 
     @Test
@@ -169,6 +219,8 @@ class MetersTest {
                 "[{'name':'a','type':'t','key':'vm'}] | 'key' and 'expires' need",
                 "[{'name':'a','type':'t','aggregate':'level','key':'vm','expires':'0s'}] | from 1s to 3650d",
                 "[{'name':'a','type':'t','aggregate':'level','key':'vm','expires':'1M'}] | months or minutes",
+                "[{'name':'a','type':'t','aggregate':'level','key':'vm','otherwise':'stop'}] | 'otherwise' must be",
+                "[{'name':'a','type':'t','where':{'a':1},'otherwise':'end'}] | 'otherwise' needs",
                 "[{'name':'a','type':'t','where':'region=eu'}] | 'where' must be an object",
                 "[{'name':'a','type':'t','where':{'tier':[]}}] | 'tier' must have a text",
                 "[{'name':'a','type':'t','where':{'size':{'gt':4}}}] | 'size' must have a text",
@@ -188,6 +240,26 @@ class MetersTest {
         List<Sample> events = Collections.nCopies(300, withX("1"));
         run.second(events).flush().second(events);
         assertThatThrownBy(() -> run.second(events)).hasMessageContaining("may make 500000 and 20 more for each event");
+    }
+
+    /** The tester holds a job to a jar's rule of setting its level for every event, which a call with no key meets. */
+    private static JobTester testerOf(Job stock) {
+        return JobTester.of(() -> new Job() {
+            @Override
+            public Set<LevelSource> levels() {
+                return stock.levels();
+            }
+
+            @Override
+            public void process(Event event, Meters meters) {
+                meters.setLevel(Meter.level("cpu"), null, null);
+                stock.process(event, meters);
+            }
+        });
+    }
+
+    private static Job level(String more) {
+        return defined("[{'name':'cpu','type':'vm','aggregate':'level','key':'id'," + more + "}]");
     }
 
     private static Job defined(String json) {

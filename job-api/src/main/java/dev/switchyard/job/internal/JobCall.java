@@ -7,7 +7,10 @@ import dev.switchyard.job.Meters;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,27 +21,35 @@ import org.jspecify.annotations.Nullable;
 public final class JobCall implements Event, Meters {
     public static final String LATE_USE = "the job used an event or its meters after process had returned";
 
-    private final Job job;
+    private final Set<String> levels;
+    private final List<String> unsetLevels;
     private final Event event;
     private final Meters meters;
     private final Consumer<IllegalStateException> onLateUse;
     private boolean returned;
     private boolean readMissingValue;
 
-    private JobCall(Job job, Event event, Meters meters, Consumer<IllegalStateException> onLateUse) {
-        this.job = job;
+    private JobCall(Set<String> levels, Event event, Meters meters, Consumer<IllegalStateException> onLateUse) {
+        this.levels = levels;
+        unsetLevels = levels.isEmpty() ? List.of() : new ArrayList<>(levels);
         this.event = event;
         this.meters = meters;
         this.onLateUse = onLateUse;
     }
 
     /** The listener hears of a late use even if the job swallows the exception, as a future would. */
-    public static void run(Job job, Event event, Meters meters, Consumer<IllegalStateException> onLateUse) {
-        JobCall call = new JobCall(job, event, meters, onLateUse);
+    public static void run(
+            Job job, DeclaredLevels declared, Event event, Meters meters, Consumer<IllegalStateException> onLateUse) {
+        JobCall call = new JobCall(declared.setBy(event), event, meters, onLateUse);
         try {
             job.process(call, call);
         } finally {
             call.end();
+        }
+        if (!call.unsetLevels.isEmpty()) {
+            throw new IllegalStateException("the job did not set the level " + call.unsetLevels.get(0)
+                    + " for this event, and a stop that it passes over would bill for ever;"
+                    + " call setLevel with zero to bill nothing, or with null to leave the level as it is");
         }
     }
 
@@ -145,10 +156,11 @@ public final class JobCall implements Event, Meters {
     public synchronized void setLevel(
             Meter meter, @Nullable Object key, @Nullable BigDecimal amount, @Nullable Duration expires) {
         Meters open = meters();
-        if (!job.levels().contains(meter.name())) {
-            throw new IllegalArgumentException(
-                    "the job sets the level " + meter.name() + ", so its levels() must name that");
+        if (!levels.contains(meter.name())) {
+            throw new IllegalArgumentException("the job sets the level " + meter.name()
+                    + ", so its levels() must name that, with the type " + event.meter());
         }
+        unsetLevels.remove(meter.name());
         open.setLevel(meter, key, unlessMissing(amount), expires);
     }
 }

@@ -4,6 +4,7 @@ import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.Meter;
 import dev.switchyard.job.Meters;
+import dev.switchyard.job.internal.DeclaredLevels;
 import dev.switchyard.job.internal.JobCall;
 import dev.switchyard.job.internal.Labels;
 import dev.switchyard.job.internal.Rules;
@@ -25,7 +26,7 @@ final class Additions implements Meters {
 
     static List<Addition> of(Job job, Event event) {
         Additions additions = new Additions(event);
-        JobCall.run(job, event, additions, thrownToTheJob -> {});
+        JobCall.run(job, new DeclaredLevels(job), event, additions, thrownToTheJob -> {});
         Rules.rowsOfOneEvent((int) additions.added.stream()
                 .map(each -> Arrays.asList(each.meter(), each.member()))
                 .distinct()

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
+import dev.switchyard.job.LevelSource;
 import dev.switchyard.job.Meter;
 import dev.switchyard.job.Meters;
 import java.math.BigDecimal;
@@ -53,8 +54,10 @@ class JobTesterTest {
         Meter vcpus = Meter.level("vcpus");
         Job job = new Job() {
             @Override
-            public Set<String> levels() {
-                return Set.of("vcpus");
+            public Set<LevelSource> levels() {
+                return Set.of(
+                        new LevelSource("vcpus", "vm-1", "type, value"),
+                        new LevelSource("vcpus", "vm-2", "type, value"));
             }
 
             @Override
@@ -71,6 +74,29 @@ class JobTesterTest {
                                 TestEvent.of("a", "vm-1", 1).withTime(start.plusSeconds(10)),
                                 TestEvent.of("a", "vm-2", 1000).withTime(start.plusSeconds(99))))
                 .containsExactly(MeterTotal.of("a", vcpus, 4, "1080"));
+    }
+
+    @Test
+    void aJobSetsALevelForEveryEventOfItsTypesAndForNoOther() {
+        JobTester onlyEurope = JobTester.of(() -> new Job() {
+            @Override
+            public Set<LevelSource> levels() {
+                return Set.of(new LevelSource("vcpus", "vm", "source, value"));
+            }
+
+            @Override
+            public void process(Event event, Meters meters) {
+                if ("eu".equals(event.data().get("region"))) {
+                    meters.setLevel(Meter.level("vcpus"), event.source(), event.value());
+                }
+            }
+        });
+        assertThat(onlyEurope.run(TestEvent.of("a", "vm", 1).withData("region", "eu"), TestEvent.of("a", "disk", 1)))
+                .hasSize(1);
+        assertThatThrownBy(() -> onlyEurope.run(TestEvent.of("a", "vm", 0).withData("region", "us")))
+                .hasMessageContaining("did not set the level vcpus");
+        assertThatThrownBy(() -> onlyEurope.run(TestEvent.of("a", "disk", 1).withData("region", "eu")))
+                .hasMessageContaining("with the type disk");
     }
 
     @Test

@@ -12,6 +12,7 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.CommitCheck;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.job.LevelSource;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.MalformedException;
@@ -68,7 +69,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
     private final AtomicInteger silentLooks = new AtomicInteger();
     private final Thread writer;
     private volatile @Nullable String loadError;
-    private volatile List<String> levels = List.of();
+    private volatile List<LevelSource> levels = List.of();
     private volatile double busyShare;
     private volatile boolean ended;
     private boolean usedLate;
@@ -99,7 +100,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
     }
 
     /** Those that its job defines, once it is ready. */
-    List<String> levels() {
+    List<LevelSource> levels() {
         return levels;
     }
 
@@ -293,7 +294,9 @@ public final class WorkerProcess implements Worker, AutoCloseable {
     private void receive(Message message) throws IOException {
         Run run = runs.get(message.attempt());
         switch (message.kind()) {
-            case LEVELS -> levels = new Decoder(message.body()).getList(Decoder::getString);
+            case LEVELS ->
+                levels = new Decoder(message.body())
+                        .getList(body -> new LevelSource(body.getString(), body.getString(), body.getString()));
             case READY -> {
                 pipe.sendThrough(
                         SharedBuffer.adopt(Path.of(new String(message.body().array(), UTF_8))));

@@ -39,8 +39,10 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.job.LevelSource;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -161,6 +163,27 @@ class RestoreTest {
         return IntStream.range(0, blocks.size())
                 .mapToObj(i -> new Sealed(sealed.header(), blocks.subList(i, i + 1), i, i == blocks.size() - 1))
                 .toList();
+    }
+
+    @Test
+    void aClusterThatWouldMissTheStopsOfTheBackupsLevelsRefusesIt() throws IOException {
+        byte[] backup = withLevelOf("id, vcpus", withSealedHour()).backup();
+
+        assertThat(withLevelOf("name, vcpus", new Ledger(SETTINGS, true, "v1", HOUR_S + 7200))
+                        .restore(backup, false)
+                        .refusal())
+                .contains("level cpu", "the old one's --meters");
+        assertThat(withLevelOf("id, vcpus", new Ledger(SETTINGS, true, "v1", HOUR_S + 7200))
+                        .restore(backup, false)
+                        .done())
+                .isTrue();
+    }
+
+    private static Ledger withLevelOf(String fields, Ledger ledger) {
+        ledger.timeline = ledger.timeline.withLevels(
+                new LevelMeters("v1", "v1-b2", 0, List.of(new LevelSource("cpu", "vm", fields))), SETTINGS);
+        ledger.runUntil(ledger.timeline.timeS() + 1);
+        return ledger;
     }
 
     @Test

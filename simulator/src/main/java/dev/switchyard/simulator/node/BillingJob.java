@@ -3,6 +3,7 @@ package dev.switchyard.simulator.node;
 import dev.switchyard.core.worker.StockJob;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
+import dev.switchyard.job.LevelSource;
 import dev.switchyard.job.Meter;
 import dev.switchyard.job.Meters;
 import java.math.BigDecimal;
@@ -35,12 +36,12 @@ public final class BillingJob implements Job {
     }
 
     @Override
-    public Set<String> levels() {
+    public Set<LevelSource> levels() {
         return levelsOf(settings);
     }
 
-    static Set<String> levelsOf(Map<String, String> settings) {
-        return settings.containsKey("gauges") ? Set.of("running") : Set.of();
+    static Set<LevelSource> levelsOf(Map<String, String> settings) {
+        return settings.containsKey("gauges") ? Set.of(new LevelSource("running", "any", "type, value")) : Set.of();
     }
 
     @Override

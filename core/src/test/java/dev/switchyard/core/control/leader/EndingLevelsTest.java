@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.job.LevelSource;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,7 @@ class EndingLevelsTest {
                 0,
                 List.of(),
                 0,
-                well.build().startsWith("v2") ? List.of("vcpus") : List.of());
+                well.build().startsWith("v2") ? List.of(new LevelSource("vcpus", "vm", "id, value")) : List.of());
         rig.deployed("v2");
         assertThat(rig.done(Command.RampSet.of("v2", 100, Command.By.BUCKETS)).message())
                 .doesNotContain("level");
