@@ -24,7 +24,12 @@ the gate bears an old disk. But the simulation breaks the pledge with it: that d
 
 **Tests of both.** `VoteOutTest.aMemberThatReturnsStandsInForOneWhoseDiskIsFull`, and `VoteOutSimulationTest.aFullDiskLosesNothingAndKeepsNobodyOut`, which passed 8,000 seeds.
 
-**Left.** A reboot still waits for room if only the full disk has some entry, or if B has itself started on that disk, and so has opened no log. `aRebootWaitsForAPeerThatHasStartedOnAFullDisk` shows the second.
+**If B has itself started on that disk,** it has opened no log, and its record is unproven or gone, so A still waited. `LogEnd` now reads the last entry and the members from B's files, which needs no room.
+B reports those and its stored term, just as a replica does that has opened its log and waits at its own gate. Files with a gap, or that end before the record's entry, give no report.
+Opening the log without room was turned down: Ratis and each machine write files as they start.
+The tests are `VoteOutTest.aRebootGoesOnBesideAPeerThatHasStartedOnAFullDisk` and `LogEndTest`, and the simulation's replicas now report so too.
+
+**By design.** A reboot still waits for room if only the full disk has some entry, since A's disk may be an old copy that lacks what A acknowledged: `anOldDiskWaitsForEntriesThatOnlyAPeerOnAFullDiskHas`.
 
 ## A damaged segment of identities stopped a log
 
@@ -40,4 +45,5 @@ The same faults then stopped the log for 15 s, and the clients' record held.
 **Test.** `LastCopyTest.theOnlyCurrentSnapshotIsCopiedWithItsDamageIfMachinesCanBearThat`.
 
 **Left.** A segment that has no index yet is read whole when a store loads, so damage there still stops the log: `DiskIdentityStoreTest.aSnapshotWithADamagedSegmentThatHasNoIndexYetCannotBeLoaded`.
-Skipping the block would count resends of its events twice. A page of parity for each file would mend one bad sector, and was not built.
+Skipping the block would count resends of its events twice. Failing only the look-ups that meet it, as with an index, would not help: a small file has 256 blocks, and with no filter
+one new event in 256 meets it, so nearly every batch would fail. A page of parity for each file would mend one bad sector, and was not built.

@@ -41,6 +41,9 @@ public final class Promises {
         RECORDING
     }
 
+    /** What a replica's files say while its log is closed. */
+    private record Stored(long term, Position last, List<ReplicaId> members) {}
+
     private final ReplicaId self;
     private final BootRecord record;
     private final LongSupplier clockMs;
@@ -53,6 +56,7 @@ public final class Promises {
     private long exclusionDigest = Exclusion.NONE.digest();
     private Position last = Position.START;
     private List<ReplicaId> membersAtClose = List.of();
+    private @Nullable Stored stored;
 
     public Promises(
             ReplicaId self, BootRecord record, LongSupplier clockMs, RandomGenerator random, Attendance attendance) {
@@ -108,11 +112,22 @@ public final class Promises {
         membersAtClose = configurationIndex <= last.index() ? members : List.of();
     }
 
-    /** While its log is closed, the record tells a peer's gate all that this replica has promised. Null if it cannot. */
+    /** For a log that cannot be opened. Files that are known to lack an entry must first go through {@link #checkDisk}. */
+    public synchronized void noteStored(long storedTerm, Position lastOnDisk, List<ReplicaId> members) {
+        if (lastOnDisk.compareTo(last) >= 0 && !members.isEmpty()) {
+            stored = new Stored(Math.max(storedTerm, lastOnDisk.term()), lastOnDisk, members);
+        }
+    }
+
+    /**
+     * While its log is closed, the record tells a peer's gate all that this replica has promised. One that has not caught up
+     * since its start tells what its files say, as it would with an open log. Null if it can do neither.
+     */
     public synchronized @Nullable Report reportWhileClosed(@Nullable Position committed) {
-        return stage == Stage.RECORDING && !membersAtClose.isEmpty()
-                ? reportOf(Math.max(term, last.term()), last, membersAtClose, committed)
-                : null;
+        if (stage != Stage.RECORDING) {
+            return stored == null ? null : reportOf(stored.term, stored.last, stored.members, committed);
+        }
+        return membersAtClose.isEmpty() ? null : reportOf(Math.max(term, last.term()), last, membersAtClose, committed);
     }
 
     /**
@@ -288,6 +303,7 @@ public final class Promises {
     public synchronized void noteLog(Position lastDurable) {
         last = lastDurable;
         membersAtClose = List.of();
+        stored = null;
         save();
     }
 

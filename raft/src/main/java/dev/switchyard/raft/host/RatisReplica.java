@@ -11,6 +11,7 @@ import dev.switchyard.raft.gate.Promises;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
 import dev.switchyard.raft.store.CommitMark;
+import dev.switchyard.raft.store.LogEnd;
 import dev.switchyard.raft.store.ReplicaFolder;
 import dev.switchyard.raft.store.Snapshots;
 import dev.switchyard.transport.RpcException;
@@ -140,11 +141,25 @@ final class RatisReplica {
         } catch (IOException | RuntimeException | Error e) {
             if (DiskRoom.ranOut(e)) {
                 troubles.begin(Troubles.Task.OPEN, "its disk is full. It opens by itself once there is room");
+                if (!waitsForRoom && promises.reportWhileClosed(null) == null) {
+                    readLogEnd();
+                }
                 waitsForRoom = true;
                 host.retrySoon(this::openIfThereIsRoom);
             } else {
                 host.fail("Cannot open " + folder.path(), e);
             }
+        }
+    }
+
+    /** A peer that has rebooted needs this replica's report, and must not wait for room on this disk. */
+    private void readLogEnd() {
+        try {
+            load(); // The step that failed may have changed the files.
+            LogEnd end = LogEnd.read(folder, snapshots, identity.members());
+            promises.noteStored(folder.storedTerm(), end.last(), end.members());
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("{} cannot tell its peers what it holds until there is room: {}", group(), e.toString());
         }
     }
 

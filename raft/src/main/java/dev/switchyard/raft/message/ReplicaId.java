@@ -4,9 +4,11 @@ import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Comparator;
 import java.util.List;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
+import org.apache.ratis.server.raftlog.LogProtoUtils;
 
 /**
  * Names a replica within its group. A node that leaves a group and returns gets a new id.
@@ -29,6 +31,10 @@ public record ReplicaId(String node, long since) {
                 .map(peer -> of(peer.getId()))
                 .sorted(Comparator.comparing(ReplicaId::toString))
                 .toList();
+    }
+
+    public static List<ReplicaId> membersOf(LogEntryProto configuration) {
+        return membersOf(LogProtoUtils.toRaftConfiguration(configuration));
     }
 
     public static List<ReplicaId> founders(List<String> nodes) {

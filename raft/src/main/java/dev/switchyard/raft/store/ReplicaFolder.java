@@ -14,10 +14,15 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** One group's folder on this node: who its replica is, its log and snapshots, and a tombstone if one has left. */
 public record ReplicaFolder(Path path, GroupId group) {
+    private static final Pattern TERM_AND_VOTE = Pattern.compile(
+            "(?s)(?=.*(^|\n)term=(?<term>\\d{1,18})\n)(?=.*(^|\n)votedFor=)(?!.*\\\\u)[\\s\\p{Graph}]*");
+
     /** @param members the configuration to assume until the log gives one; empty for an invited replica */
     public record Identity(ReplicaId id, List<ReplicaId> members) {}
 
@@ -124,15 +129,21 @@ public record ReplicaFolder(Path path, GroupId group) {
         return segments().resolve("raft-meta");
     }
 
-    /** Sets the two files that Ratis keeps beside the log, neither of which has a checksum. */
-    public void prepare(Bookmarks.@Nullable Bookmark start) throws IOException {
+    /** -1 if the file of its term and vote is missing or damaged. */
+    public long storedTerm() throws IOException {
         String stored = "";
         try {
             stored = new String(Files.readAllBytes(termAndVote()), UTF_8);
         } catch (IOException e) {
             DamageException.require(e);
         }
-        if (!stored.matches("(?s)(?=.*(^|\n)term=\\d{1,18}\n)(?=.*(^|\n)votedFor=)(?!.*\\\\u)[\\s\\p{Graph}]*")) {
+        Matcher sound = TERM_AND_VOTE.matcher(stored);
+        return sound.matches() ? Long.parseLong(sound.group("term")) : -1;
+    }
+
+    /** Sets the two files that Ratis keeps beside the log, neither of which has a checksum. */
+    public void prepare(Bookmarks.@Nullable Bookmark start) throws IOException {
+        if (storedTerm() < 0) {
             // The gate makes a forgotten term or vote harmless.
             storeVote(start == null ? 0 : start.last().term(), "");
         }

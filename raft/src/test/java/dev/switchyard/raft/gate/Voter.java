@@ -103,6 +103,7 @@ final class Voter {
             die(lucky);
             log.subList(disk.log.size(), log.size()).clear();
             promises.noteClosed(GateSimulation.MEMBERS, -1);
+            promises.noteStored(disk.term, last(), GateSimulation.MEMBERS);
         } else if (waitsForRoom && !waits) {
             promises.checkDisk(this::holds, last());
             promises.keepTerm(gate);

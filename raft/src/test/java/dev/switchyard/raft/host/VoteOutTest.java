@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.raft.store.ReplicaFolder;
 import dev.switchyard.testing.disk.Fault;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -99,19 +100,54 @@ class VoteOutTest {
         }
     }
 
-    /** A known issue: this is expected to fail once a replica can open its log without any room. */
     @Test
-    void aRebootWaitsForAPeerThatHasStartedOnAFullDisk() throws IOException {
+    void aRebootGoesOnBesideAPeerThatHasStartedOnAFullDisk() throws IOException {
         try (Hosts hosts = new Hosts(root).withFaultyDisks().found()) {
             hosts.append(3, 100);
             hosts.assertAllHeldBy(ABC);
             fillUntilClosed(hosts, "b");
+            hosts.append(1, 100);
             hosts.stop("a", "b");
             hosts.start("b");
             hosts.start("a");
-            await("a waits for b", () -> hosts.status("a").waitingFor().equals(List.of("b")));
-            await("c leads no more", () -> hosts.findLeader().isEmpty());
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(List.of("a", "c"));
+
+            hosts.disk("b").mend();
+            hosts.assertAllHeldBy(ABC);
+        }
+    }
+
+    @Test
+    void anOldDiskWaitsForEntriesThatOnlyAPeerOnAFullDiskHas() throws IOException {
+        try (Hosts hosts = new Hosts(root).withFaultyDisks().found()) {
+            hosts.append(3, 100);
+            hosts.assertAllHeldBy(ABC);
+            hosts.stop("a", "c");
+            hosts.saveDisk("a");
+            hosts.saveDisk("c");
+            hosts.start("a");
+            hosts.start("c");
+            hosts.append(3, 100);
+            hosts.assertAllHeldBy(ABC);
+            hosts.stopAll();
+            // Without its mark, only the end of its log can hold the others back.
+            Files.deleteIfExists(hosts.replicaFolder("b").commitMark());
+            hosts.disk("b").plan(Fault.FULL, 0);
+            hosts.restoreDisk("a");
+            hosts.restoreDisk("c");
+            for (String name : ABC) {
+                hosts.start(name);
+            }
+            await(
+                    "both have b's report",
+                    () -> hosts.status("a").waitingFor().isEmpty()
+                            && hosts.status("c").waitingFor().isEmpty());
             hosts.assertNoLeaderIsElected();
+
+            hosts.disk("b").mend();
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
         }
     }
 
