@@ -15,6 +15,6 @@ would too, since a patch takes over whatever has not sealed. A tester of the fix
 Control does not know those, so the record says that they are affected too, and gives no dates.
 
 **Left.** A window that sealed before the first late call is short until it is restated. Nothing can foresee that call. A job may keep `meters` for any time, and for good reasons
-without using them, so to wait for its threads or for the garbage collector would stop sound jobs. `system-tests/known-issues/late_addition_misses_sealed_window.py` shows it, and is expected to fail.
+without using them, so to wait for its threads or for the garbage collector would stop sound jobs. Since 0.5, no invoice takes such a span.
 
 **Tests.** `LateUseTest`, and `HostileJobsTest.anAdditionAfterItsWindowSealedIsReportedThroughARestartAndRestated`, which now deletes the nodes' own records.

@@ -13,4 +13,4 @@ A resend with its own time is not affected: the closing backup waits until its w
 - Answer `unknown` until the restore is done. That is right for a planned move, but the cluster does not know at its founding that the move is planned, and after a disaster it would hold all senders back.
 - Refuse `--nothing-lost` once the new cluster has accepted an event. A restore without it marks those windows incomplete. But one early sender would then spoil a move in which nothing was resent.
 
-**Test.** `system-tests/known-issues/resend_before_restore_counts_twice.py` is expected to fail. It holds if the restore comes first.
+**Test.** A script showed it, and held if the restore came first. It has since been fixed, and `MovedIdentitiesTest` took its place.

@@ -1,7 +1,7 @@
 """Kills nodes at random while they convert a real cluster of 0.4: python3 journal/conversion/kill-while-converting.py CHECKOUT_OF_0.4 SEED"""
 import glob, hashlib, os, random, shutil, subprocess, sys, time, zipfile
 sys.dont_write_bytecode = True
-sys.path.insert(0, "system-tests/known-issues/rigs")
+sys.path.insert(0, "system-tests/rigs")
 from nodes import Cluster, run, say, until
 from sender import Sender
 

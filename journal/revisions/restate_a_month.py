@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times `restate` of a month with 67,000 events of 100 tenants. From a checkout's root, with PYTHONPATH=system-tests/known-issues/rigs."""
+"""Times `restate` of a month with 67,000 events of 100 tenants. From a checkout's root."""
 import random
 from operations import *
 EVENTS, MONTH_S = 67_000, 30 * 86400
