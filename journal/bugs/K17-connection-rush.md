@@ -40,3 +40,7 @@ The workaround is fewer connections.
 collapse, which only `rush` shows. An earlier test ran the rule on a fake clock with assumed costs for a body, so it measured its own arithmetic, and would not have noticed a fix.
 
 **Since 0.5.** A 429 now comes before the body, and that test is ordinary. The first 20 s of a rush are still slow: see [small nodes](../small-nodes.md).
+
+In one more run, with the senders on three cores, 5,900 requests timed out in the first 15 s after their handshakes had been paid for, and 3,000 were answered. Handshakes are already bounded for each turn, on a thread of their own.
+What is missing is that they wait for ingest, and that would make an operator's `rollback` wait too.
+`HttpPortTest.aNodeTakesUpEverySenderOfARushThoughItHasAnsweredNone` is expected to fail once they do. It too shows a cause, and not the collapse.

@@ -15,6 +15,9 @@ Each such move narrows a difference, so they end. The balancer then evens out wi
 **Tried on paper.** Evening out logs apart from other replicas, always. That would put more logs beside the ledger of a large cluster, which is kept from them on purpose.
 
 **What is left.** Logs are whole, and do not split while memory is short. Three logs on four nodes leave one node with all three, and nodes beyond nine add nothing.
+A new log inherits all of its parent's identities, since a stored fingerprint does not tell which half its event would go to. So from two thirds full, five to eight nodes have no more room than four.
+The two logs could share the parent's filters on one node, but moving one of them away would then free nothing. `RememberTest.logsThatHaveOutgrownFourNodesStayWholeAndLeaveANodeFull` and
+`IdentityRoomTest.aNodeThatWasOverTwoThirdsFullHasNoRoomForASplitAfterSheddingALog` are expected to fail once this is fixed.
 
 **Tests.** `RememberTest.addedNodesTakeLogsOffNodesThatAreFullAndTheLogsStayThere`, `aNodeWithLittleMemoryToSpareIsSentOneLogAtATime`, and `IdentityRoomTest`.
 

@@ -116,6 +116,34 @@ class HttpPortTest {
         }
     }
 
+    /**
+     * A known issue: this is expected to fail once a node takes up new senders only as fast as it answers them. With TLS, each
+     * costs a handshake, and another when it gives up waiting. The answer to {@code /healthz} shows that it was taken up.
+     */
+    @Test
+    void aNodeTakesUpEverySenderOfARushThoughItHasAnsweredNone() throws IOException {
+        CompletableFuture<Void> busy = new CompletableFuture<>();
+        node.senders.first().execute(busy::join);
+        node.answers.put("submit", call -> {
+            busy.join();
+            return CompletableFuture.completedFuture(new FakeNode.Judged(1, false, Verdict.ACCEPTED));
+        });
+        List<RawClient> senders = new ArrayList<>();
+        try {
+            while (senders.size() < 300) {
+                RawClient sender = new RawClient(node.port);
+                senders.add(sender);
+                assertThat(sender.get("/healthz").status()).isEqualTo(200);
+                sender.send(head(POST, "Content-Length: " + EVENT.length()) + EVENT);
+            }
+        } finally {
+            busy.complete(null);
+            for (RawClient sender : senders) {
+                sender.close();
+            }
+        }
+    }
+
     @Test
     void aBodyIsInvitedOnlyIfItWillBeRead() throws IOException {
         assertThat(client.send(head(POST, "Expect: 100-continue", "Content-Length: " + EVENT.length()))

@@ -78,6 +78,16 @@ class IdentityRoomTest {
         assertThat(room.state()).isEqualTo(expected);
     }
 
+    /** A known issue: this is expected to fail once a split no longer doubles a log's identities. */
+    @ParameterizedTest
+    @CsvSource({"66, SPARE", "67, ENOUGH"})
+    void aNodeThatWasOverTwoThirdsFullHasNoRoomForASplitAfterSheddingALog(int percentFull, Memory expected) {
+        IdentityRoom room = room(1);
+        long eachLog = room.limit() * percentFull / 100 / 3;
+        room.look(new Held(Collections.nCopies(2, Holdings.NONE), List.of(), 2 * eachLog, 0, false), DAY_S, GIB);
+        assertThat(room.state()).isEqualTo(expected);
+    }
+
     @Test
     void nodesOnOneMachineShareItsRoom() {
         assertThat(3 * room(3).limit()).isLessThan(room(1).limit());

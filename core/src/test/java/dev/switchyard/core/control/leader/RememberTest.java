@@ -16,6 +16,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RememberTest {
     private static final long DAY_S = 86_400;
@@ -85,6 +86,21 @@ class RememberTest {
             runWithRoomFor(grown, 2, 300);
             assertThat(grown.handovers).isEmpty();
         }
+    }
+
+    /** A known issue: this is expected to fail once control can split the logs of nodes that are short of memory. */
+    @ParameterizedTest
+    @ValueSource(ints = {6, 8})
+    void logsThatHaveOutgrownFourNodesStayWholeAndLeaveANodeFull(int nodes) {
+        Rig grown = new Rig(Rig.members(3, 0), 3, 192);
+        Rig.members(nodes, 0).forEach(member -> grown.nodes.put(member.name(), member));
+        runWithRoomFor(grown, 1, 700);
+
+        assertThat(grown.state.roster().hasFounded(6)).isFalse();
+        assertThat(grown.leader.fullNodes(grown.nowMs)).isNotEmpty();
+
+        grown.memories.clear();
+        grown.runUntil(() -> grown.state.roster().hasFounded(6));
     }
 
     private static void runWithRoomFor(Rig rig, int logsThatFit, int seconds) {
