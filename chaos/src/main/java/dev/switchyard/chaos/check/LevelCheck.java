@@ -43,7 +43,9 @@ final class LevelCheck {
     private final Run run;
     private final Findings findings;
     private final BackfilledGauges backfilled;
-    private final Map<String, List<Fate>> gauges;
+    /** By tenant, key and time. */
+    private final Map<String, Map<String, NavigableMap<Instant, List<Fate>>>> gauges = new HashMap<>();
+
     private final Map<Place, String> owners = new HashMap<>();
     /** Until then, a version may not have had the definitions. */
     private final long definedS;
@@ -52,9 +54,9 @@ final class LevelCheck {
         this.run = run;
         this.findings = findings;
         backfilled = new BackfilledGauges(run);
-        gauges = fates.stream()
+        fates.stream()
                 .filter(fate -> fate.event().identity().meter().equals(Gauge.TYPE))
-                .collect(Collectors.groupingBy(fate -> fate.event().identity().tenant()));
+                .forEach(this::index);
         run.reads.forEach(read ->
                 read.rows().forEach(row -> owners.put(new Place(row.tenant(), read.window()), row.owner())));
         definedS = run.all(Entry.Order.class).stream()
@@ -62,6 +64,16 @@ final class LevelCheck {
                         && patch.settings().containsValue(Gauge.DEFINITIONS))
                 .mapToLong(order -> order.span().endS() + Run.CLOCK_SLACK_S)
                 .reduce(run.start.atUs() / 1_000_000, Math::max);
+    }
+
+    private void index(Fate fate) {
+        Gauge gauge = Gauge.of(fate.event());
+        if (gauge.user() != null && gauge.level() != null) {
+            gauges.computeIfAbsent(fate.event().identity().tenant(), first -> new HashMap<>())
+                    .computeIfAbsent(gauge.user(), first -> new TreeMap<>())
+                    .computeIfAbsent(fate.event().time(), first -> new ArrayList<>())
+                    .add(fate);
+        }
     }
 
     /** Returns how many rows it checked that had only one right value. */
@@ -115,8 +127,11 @@ final class LevelCheck {
         List<WindowRun> runs = new ArrayList<>(WindowRun.tiles(0, window.startS(), run.settings.windowsS()));
         runs.add(WindowRun.of(window));
         Map<String, List<Level>> byKey = new HashMap<>();
+        List<Fate> relevant = gauges.getOrDefault(usage.tenant(), Map.of()).values().stream()
+                .flatMap(ofOneKey -> bearingOn(window, ofOneKey))
+                .toList();
         for (WindowRun windows : runs) {
-            Stream<BackfilledGauges.Billed> inTime = gauges.getOrDefault(usage.tenant(), List.of()).stream()
+            Stream<BackfilledGauges.Billed> inTime = relevant.stream()
                     .filter(fate -> windows.fromS() <= timeS(fate.event()) && timeS(fate.event()) < windows.toS())
                     .map(fate -> new BackfilledGauges.Billed(
                             fate.event(),
@@ -130,6 +145,22 @@ final class LevelCheck {
                             byKey));
         }
         return byKey;
+    }
+
+    /** Nothing matters that came before the last certain one ahead of the window. */
+    private Stream<Fate> bearingOn(Window window, NavigableMap<Instant, List<Fate>> ofOneKey) {
+        Instant from = Instant.MIN;
+        for (var tied : ofOneKey.headMap(Instant.ofEpochSecond(window.startS()), false)
+                .descendingMap()
+                .entrySet()) {
+            if (tied.getKey().getEpochSecond() > definedS
+                    && tied.getValue().stream().anyMatch(Fate::certain)) {
+                from = tied.getKey();
+                break;
+            }
+        }
+        return ofOneKey.subMap(from, Instant.ofEpochSecond(window.endS())).values().stream()
+                .flatMap(List::stream);
     }
 
     /** A restatement whose outcome is unknown may take effect at any later time. */
