@@ -107,3 +107,19 @@ At 20,000 events/s on 32 cores, 26c54b60 and 881fcb07 ran in turn three times. A
 | CPU-s a million, two versions | 75.3, 72.2, 76.0 | 112.6, 113.2, 114.8 |
 | Ack p99, ms | 70.1, 70.0, 70.7 | 16.0, 16.7, 16.4 |
 | Disk bytes an event | 241, 240, 240 | 394, 397, 393 |
+
+### Where it goes, and the floor
+
+A profile of 29056838 at that load, on six cores, in ms of CPU a second over the three nodes:
+
+| Part | ms |
+| --- | --- |
+| Senders' loops: the kernel writing replies, which on loopback includes delivering them | 317 |
+| The same loops: the kernel reading, polling and waking | 135 |
+| The same loops: all Java, of which HTTP's decoder 49, the event's 34, and hashing the token twice 23 | 425 |
+| Writing, sending, judging and applying entries | 690 |
+| Compilers | 208 |
+| All | 1,900 |
+
+So the kernel alone takes 23 µs for a request here, and the target of 25 for everything is at this machine's floor. No Java frame of a request has over 3% of the whole.
+Keeping the token's hash with the connection would save about 1%, and was not built. What 0.5 added is paid for each entry, and so shrinks as the rate grows.
