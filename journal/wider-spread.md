@@ -28,7 +28,7 @@ It is met up to 200 logs, and missed beyond. [The model](wider-spread/model.py) 
 
 - **A bucket has a width,** a power of two that only grows. The id's hash puts an event in one of that many neighbouring logs of its shard, for each way. The table travels in epochs, and keeps every width that a bucket has had.
 - **Control widens by itself.** With six logs or more, it reads the ledger's traffic every 10 s. If a log has over 1.6 times the mean and 50,000 events/s, it halves the largest slice of the fullest log until that has 1.35 times.
-- **A leader asks each log that had the event under an earlier width,** in one call for the runs of 5 ms. That log answers only once it has applied the widening. Its identities of those events are final then, so the answer needs no quorum.
+- **A leader asks each log that had the event under an earlier width,** in one call for the runs of 5 ms. That log answers only once it has applied the widening, and is asked again for half a second until then. Its identities of those events are final then, so the answer needs no quorum.
 - **Without an answer, the event is unknown.** While a log is silent, only one run at a time waits for it, so other tenants lose at most a second.
 - **The questions end by themselves,** once an answer says that all from before the widening is forgotten. A new leader asks once more. Control could have ended them by the clock, but `--remember` changes, and an outage does not count.
 - An answer says how far the log has forgotten, for `may_have_counted`, and under which earlier clusters' keys it holds identities.

@@ -8,11 +8,15 @@ import java.util.List;
 
 /** A leader's dealings with one log that used to take some of its events: one call at a time, and what it said last. */
 final class FormerLog {
+    /** Logs apply a widening some milliseconds apart. One that is further behind counts as silent. */
+    private static final int MOST_EARLY_CALLS = 100;
+
     private final int log;
     private List<Inquiry.Question> gathered = new ArrayList<>();
     private Recall.Answer last = new Recall.Answer(new BitSet(), Long.MIN_VALUE, Long.MIN_VALUE, List.of());
     private boolean calling;
     private boolean silent;
+    private int earlyCalls;
 
     FormerLog(int log) {
         this.log = log;
@@ -57,12 +61,18 @@ final class FormerLog {
     }
 
     private void hear(List<Inquiry.Question> asked, Bytes reply) {
-        silent = reply.isEmpty();
+        if (Recall.isNotYet(reply) && earlyCalls < MOST_EARLY_CALLS) {
+            earlyCalls++;
+            gathered.addAll(0, asked);
+            return;
+        }
+        silent = reply.isEmpty() || Recall.isNotYet(reply);
         if (silent) {
             asked.addAll(takeGathered());
             asked.forEach(question -> question.end(false));
             return;
         }
+        earlyCalls = 0;
         last = Recall.Answer.decode(reply);
         int first = 0;
         for (Inquiry.Question question : asked) {

@@ -24,7 +24,7 @@ public final class Inquiry implements IdentityLookup.Search {
         void afterGathering(Runnable task);
     }
 
-    final Widths widths;
+    private final Widths widths;
     private final List<KeySeeds> keys;
     private final Map<FormerLog, Question> questions = new LinkedHashMap<>();
     private final BitSet found = new BitSet();
@@ -51,6 +51,11 @@ public final class Inquiry implements IdentityLookup.Search {
     @Override
     public void run() {
         throw new UnsupportedOperationException("an inquiry needs other logs");
+    }
+
+    /** A former log's first answer may name keys under which it was not asked. */
+    boolean isOutdated(Widths present, List<KeySeeds> knownKeys) {
+        return widths.sinceS() != present.sinceS() || !keys.containsAll(knownKeys);
     }
 
     boolean hasQuestions() {

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 public final class Recall {
     private static final int FORMAT = 1;
 
+    /** The reply of a log that has yet to apply the widening. An answer is longer. */
+    private static final Bytes NOT_YET = Bytes.of(new byte[] {FORMAT});
+
     private final long widthsSinceS;
     private final Fingerprints identities;
 
@@ -52,6 +55,10 @@ public final class Recall {
                 .bytes();
     }
 
+    static boolean isNotYet(Bytes reply) {
+        return reply.length() == NOT_YET.length();
+    }
+
     public int bytes() {
         return 2 * Long.BYTES * identities.size();
     }
@@ -66,7 +73,7 @@ public final class Recall {
 
     /**
      * Once a log has applied the widening, it can accept none of these identities, so any replica's answer is final and needs no
-     * quorum. Until then the reply is empty.
+     * quorum. Until then it only says {@linkplain #isNotYet so}.
      */
     IdentityLookup.@Nullable Search answer(
             Routing applied,
@@ -75,7 +82,7 @@ public final class Recall {
             IdentityLookup.@Nullable Search finished,
             Consumer<Bytes> reply) {
         if (applied.widths().sinceS() < widthsSinceS) {
-            reply.accept(Bytes.EMPTY);
+            reply.accept(NOT_YET);
             return null;
         }
         boolean[] found = new boolean[identities.size()];

@@ -67,7 +67,7 @@ final class WideLookup {
             disk = both.disk;
         }
         Widths widths = partitioner.widths();
-        if (!widths.isEmpty() && (inquiry == null || inquiry.widths.sinceS() != widths.sinceS())) {
+        if (!widths.isEmpty() && (inquiry == null || inquiry.isOutdated(widths, keys))) {
             inquiry = inquire(run, identities, keys, partitioner);
             if (inquiry != null && inquiry.hasQuestions()) {
                 return inquiry;

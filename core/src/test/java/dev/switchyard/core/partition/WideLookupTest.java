@@ -53,11 +53,22 @@ class WideLookupTest implements Inquiry.Peers {
     }
 
     @Test
-    void anIdentityThatOnlyTheFormerLogHoldsUnderAnEarlierClustersKeyIsFoundAtTheNextAttempt() {
+    void aFormerLogThatIsJustBehindIsAskedAgain() {
+        Timeline widened = appliedByFormer;
+        appliedByFormer = BEFORE;
+        Inquiry inquiry = begin();
+        gathering.remove().run();
+        appliedByFormer = widened;
+
+        finish(inquiry);
+
+        assertThat(lookup.isUnanswered(0)).isFalse();
+    }
+
+    @Test
+    void anIdentityThatOnlyTheFormerLogHoldsUnderAnEarlierClustersKeyIsFoundAtTheFirstAttempt() {
         keysOfFormer = List.of(new KeySeeds(3, 4));
         forgottenBeforeS = WIDENED_S + 1;
-        lookUp();
-        assertThat(lookup.isUnanswered(0)).isTrue();
         lookUp();
         assertThat(lookup.isUnanswered(0)).isFalse();
         assertThat(found[0]).isTrue();
@@ -91,9 +102,18 @@ class WideLookupTest implements Inquiry.Peers {
     }
 
     private void lookUp() {
-        Inquiry inquiry = begin();
-        gathering.remove().run();
-        assertThat(find(inquiry)).isNull();
+        finish(begin());
+    }
+
+    private void finish(Inquiry asked) {
+        while (!gathering.isEmpty()) {
+            gathering.remove().run();
+        }
+        Inquiry next = (Inquiry) find(asked);
+        if (next != null) {
+            next.ask(this, () -> {});
+            finish(next);
+        }
     }
 
     private IdentityLookup.@Nullable Search find(IdentityLookup.@Nullable Search finished) {

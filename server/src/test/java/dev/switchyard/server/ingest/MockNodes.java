@@ -57,14 +57,15 @@ final class MockNodes implements AutoCloseable {
     final Set<List<String>> accepted = ConcurrentHashMap.newKeySet();
     volatile boolean revoked;
     volatile boolean inTouch = true;
+
+    volatile Timeline timeline = Timeline.EMPTY.withTick(LOG_TIME_S);
     final MockLists lists;
 
     private final Path folder;
     private final Charter charter;
     private final Network network = new Network(2);
     private final List<Member> members = new CopyOnWriteArrayList<>();
-    private final Settings settings =
-            Settings.of(List.of(60L), 900, 300, 2, PARTITIONS).withSpread(Math.min(4, PARTITIONS));
+    final Settings settings = Settings.of(List.of(60L), 900, 300, 2, PARTITIONS).withSpread(Math.min(4, PARTITIONS));
 
     final class Node {
         final RpcServer clientPort =
@@ -242,7 +243,7 @@ final class MockNodes implements AutoCloseable {
                         members.stream()
                                 .sorted(Comparator.comparing(Member::name))
                                 .toList();
-                    case "timeline" -> Timeline.EMPTY.withTick(LOG_TIME_S);
+                    case "timeline" -> timeline;
                     case "placement" -> groups().collect(Collectors.toMap(group -> group, group -> names()));
                     case "isInTouch" -> inTouch;
                     case "authenticate" -> grant((String) arguments[0]);

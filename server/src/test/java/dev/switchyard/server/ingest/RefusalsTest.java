@@ -10,10 +10,13 @@ import dev.switchyard.client.UsageEvent;
 import dev.switchyard.client.api.LateEvents;
 import dev.switchyard.client.api.RefusedEvents;
 import dev.switchyard.core.refusal.RefusalList;
+import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.protocol.Widths;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
 import dev.switchyard.protocol.cloudevents.DecodedEvents;
 import dev.switchyard.routing.PartitionIngress;
@@ -207,6 +210,33 @@ class RefusalsTest extends IngestFixture {
 
         await(() -> late(0).isEmpty());
         assertThat(cluster.lists.runs()).isEqualTo(2);
+    }
+
+    @Test
+    void soDoesOneWhoseTenantHasSinceBeenSpreadOverMoreLogs() throws InterruptedException {
+        List<Bytes> runs = IntStream.range(0, 10)
+                .mapToObj(id -> decode("{'id':'" + id
+                                + "','source':'s','subject':'t','type':'m','time':'2001-01-01T00:00:00Z'}")
+                        .run())
+                .toList();
+        runs.forEach(run -> first.ingest.gateway().submit(run, 1).join());
+        assertThat(late(0)).hasSize(10);
+        Widths widths = Widths.NONE.with(Map.of(Partitioner.bucket("t"), 2), 1, MockNodes.LOG_TIME_S);
+        cluster.timeline =
+                Timeline.founding("v1", false).withTick(MockNodes.LOG_TIME_S).withWidths(widths, cluster.settings);
+        Verdicts adjusted =
+                new Verdicts(Verdicts.Outcome.JUDGED, MockNodes.LOG_TIME_S, new byte[] {Verdict.ADJUSTED.code()});
+        PartitionIngress backfill =
+                first.ingest.refusals().aroundBackfill((log, events) -> CompletableFuture.completedFuture(adjusted));
+
+        for (Bytes run : runs) {
+            EventReader event = new EventReader(run);
+            event.next();
+            backfill.submit(cluster.settings.partitioner().with(widths).log(event), run)
+                    .join();
+        }
+
+        await(() -> late(0).isEmpty());
     }
 
     @Test

@@ -4,9 +4,11 @@ import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.core.refusal.RefusalList;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.protocol.Widths;
 import dev.switchyard.protocol.cloudevents.InvalidEvent;
 import dev.switchyard.routing.PartitionIngress;
 import dev.switchyard.server.NodeConfig;
@@ -15,6 +17,7 @@ import dev.switchyard.transport.GroupCaller;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcRegistry;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -41,7 +44,7 @@ public final class Refusals implements AutoCloseable {
     private final ClusterLink link;
     private final int firstLog;
     private final IntSupplier logs;
-    private final int foundedLogs;
+    private final Partitioner founded;
     private final RemoteLists remote;
     private final ListService service;
     private final OldLists oldLists;
@@ -55,7 +58,7 @@ public final class Refusals implements AutoCloseable {
         this.link = link;
         firstLog = ThreadLocalRandom.current().nextInt(Settings.MAX_PARTITIONS);
         logs = () -> link.timeline().routing().logs(config.charter().settings());
-        foundedLogs = config.charter().settings().logs();
+        founded = config.charter().settings().partitioner();
         remote = new RemoteLists(caller);
         service = new ListService(led);
         oldLists = new OldLists(config, peers, link::members, remote, logs);
@@ -120,23 +123,39 @@ public final class Refusals implements AutoCloseable {
                     Function<RefusalKeys, List<Refusal>> settlements = keys -> recordsOf(
                             own, verdicts, Verdict::isCounted, (index, event) -> Refusal.settled(atS, keys.of(event)));
                     return CompletableFuture.allOf(
-                            service.settleListed(log, settlements), settleBeforeSplits(log, settlements));
+                            service.settleListed(log, settlements), settleIn(formerLogs(log, own), settlements));
                 },
                 () -> {});
     }
 
-    /** A refusal stays in the log that made it. */
-    private CompletableFuture<Void> settleBeforeSplits(int log, Function<RefusalKeys, List<Refusal>> settlements) {
-        if (log < foundedLogs) {
+    /** A refusal stays in the log that made it. These may have had the events before a split, or before their buckets were widened. */
+    private BitSet formerLogs(int log, Bytes events) {
+        Widths widths = link.timeline().routing().widths();
+        Partitioner present = founded.withLogs(logs.getAsInt()).with(widths);
+        BitSet former = new BitSet();
+        former.set(log);
+        for (EventReader event = new EventReader(events); !widths.isEmpty() && event.next(); ) {
+            long idHash = Partitioner.idHash(event.array(), event.idOffset(), event.idLength());
+            for (int ever = widths.ever(event.bucket()); Integer.bitCount(ever) > 1; ever &= ever - 1) {
+                former.set(present.logAtWidth(event.bucket(), idHash, Integer.lowestOneBit(ever)));
+            }
+        }
+        for (int each : former.stream().toArray()) {
+            IntStream.iterate(founded.logs(), count -> count <= each, count -> 2 * count)
+                    .forEach(count -> former.set(each % count));
+        }
+        former.clear(log);
+        return former;
+    }
+
+    private CompletableFuture<Void> settleIn(BitSet others, Function<RefusalKeys, List<Refusal>> settlements) {
+        if (others.isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        IntStream earlier = IntStream.iterate(foundedLogs, count -> count <= log, count -> 2 * count)
-                .map(count -> log % count)
-                .distinct();
         return CompletableFuture.supplyAsync(() -> settlements.apply(new RefusalKeys()))
-                .thenCompose(all -> CompletableFuture.allOf(
-                        earlier.mapToObj(each -> remote.append(each, RefusalList.LATE, all, 0, false))
-                                .toArray(CompletableFuture<?>[]::new)));
+                .thenCompose(all -> CompletableFuture.allOf(others.stream()
+                        .mapToObj(each -> remote.append(each, RefusalList.LATE, all, 0, false))
+                        .toArray(CompletableFuture<?>[]::new)));
     }
 
     private CompletableFuture<Void> ifThereIsRoom(
