@@ -23,7 +23,7 @@ no event in it. A job that kept that state itself lost it at a `drain`. But a ra
 | How to fold | A map of live keys; or sorting by key and time | Sorting, in the sorter that reads already use. It holds one key at a time, so there is no limit on keys. |
 | What retention may drop | Windows before a stored checkpoint; or none of the largest | None. A checkpoint forgets ended keys, so a backfilled start from before a forgotten stop would bill for ever. |
 | Where checkpoints lie | In the ledger's log; or on the node that reads | On the node. A wrong one is then not replicated, a backup needs none, and a read writes nothing. The price is a slow first read on each node. |
-| A flaw, or a lost cluster, before the span | Call every later invoice incomplete; or say so | Say so, in `levels_in_doubt` and `export`'s warning. A missing start has no known key, so nothing could ever end the refusal. **This is the one case in which a sealed level can be wrong.** PostgreSQL does not say it. |
+| A flaw, or a lost cluster, before the span | Only say so; call every later invoice incomplete for good; or until an operator confirms | [The last](bugs/levels-in-doubt-were-invoiced.md). A missing start has no known key, so the cluster cannot tell by itself when the levels are right again. |
 
 ## Folding at a read, or at sealing
 
@@ -66,7 +66,7 @@ took 20 to 410 ms meanwhile. An export of all tenants does wait for it. A cluste
 - **The first version walked every window since the first level,** to see who defined it and to read it. Seeds whose clocks jump a year ahead never ended. It now goes from one epoch to the next, and asks the store for the next window with rows.
 - **Restating with a version that was still loading ended every level,** since control learns a build's levels as it loads. That is now refused, and so is restating before the ledger has that epoch.
 - **A backfill in a cluster's first seconds was read before the ledger knew of any level.** It now waits for that epoch.
-- **Four of 1,000 seeds had a wrong level after a flaw,** in a span that the flaw did not cover. That led to `levels_in_doubt`. The simulator's check passes over a key from a flawed window until its next event.
+- **Four of 1,000 seeds had a wrong level after a flaw,** in a span that the flaw did not cover. That led to `levels_in_doubt`. The simulator's check passes over a key from a flawed window only if the reader allowed an incomplete invoice.
 
 A retired version [still computes the levels that the base lacks](bugs/levels-of-a-retired-owner.md).
 

@@ -12,9 +12,5 @@ Found at 80521c7c by testers, all models, on real processes. None has a committe
 
 ## After levels and the wider spread
 
-- A late event that is backfilled after its tenant was spread further can stay in `late` until `late bill`. Totals are right.
-- Just after a tenant was spread, a healthy cluster once answered `unknown`.
-- `restate` warns when it will end levels, but its HTTP call does not.
 - Nothing limits a tenant's keys. An export of all tenants waits for a huge one.
 - A rebooted node waits for room on a peer whose full disk alone holds some entry.
-- `restate --later-backfills` does not check that the version defines the span's levels.

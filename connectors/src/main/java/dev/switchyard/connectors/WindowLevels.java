@@ -35,7 +35,11 @@ public final class WindowLevels implements AutoCloseable {
 
     private WindowLevels() {}
 
-    /** @param tenants null for all */
+    /**
+     * It takes those that are in doubt too, so its caller must mark or refuse them.
+     *
+     * @param tenants null for all
+     */
     public static WindowLevels fetch(
             ClusterApi api,
             WindowRun run,
@@ -47,7 +51,8 @@ public final class WindowLevels implements AutoCloseable {
             for (long first = 0; first < run.count(); first += WINDOWS_A_REQUEST) {
                 String path = ClusterApi.path(run.window(first)) + "/levels?windows="
                         + Math.min(WINDOWS_A_REQUEST, run.count() - first) + "&through=" + corrected.position()
-                        + "&restatements=" + corrected.restatements() + "&unsealed=" + unsealedToo + "&";
+                        + "&restatements=" + corrected.restatements() + "&unsealed=" + unsealedToo
+                        + "&incomplete=true&";
                 for (String rows : selections(tenants)) {
                     Path reply = Files.createTempFile("switchyard-levels", "");
                     levels.replies.add(reply);

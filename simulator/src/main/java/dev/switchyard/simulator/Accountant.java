@@ -124,10 +124,11 @@ final class Accountant {
         }
     }
 
-    /** With {@code --allow-incomplete} the command warns of a flaw and goes on, but then promises nothing. */
+    /** With {@code --allow-incomplete} the command warns of a flaw and goes on, but then promises nothing, unless only levels are in doubt. */
     private JsonNode fitStanding(Wanted wanted) {
         JsonNode standing = get(about("/v1/invoice-standing", wanted)).json();
-        require(!standing.has("awaited") && standing.required("flaws").isEmpty(), standing);
+        int allowed = wanted.allowIncomplete && standing.has("levels_in_doubt") ? 1 : 0;
+        require(!standing.has("awaited") && standing.required("flaws").size() <= allowed, standing);
         return standing;
     }
 

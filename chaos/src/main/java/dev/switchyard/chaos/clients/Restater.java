@@ -117,7 +117,7 @@ final class Restater {
 
     private Result send(ClusterApi node, Window current, String version, Instant logTime) {
         long beginUs = history.nowUs();
-        String path = "/v1/restate?from=%s&to=%s&with=%s&log_time=%s"
+        String path = "/v1/restate?from=%s&to=%s&with=%s&end_levels=true&log_time=%s"
                 .formatted(
                         Instant.ofEpochSecond(current.startS()),
                         Instant.ofEpochSecond(current.endS()),

@@ -87,7 +87,7 @@ public final class RestateCommand extends ClusterCommand {
             JsonNode spans = operator.postOnce("/v1/restate/abandon" + span, Duration.ofSeconds(30));
             return out.result(Map.of("spans", spans), """
                     A restatement that was unfinished in this span is given up, and the totals stay as they are. Where that leaves a correction \
-                    half done, `export` needs --allow-incomplete, and `usage` incomplete=true.
+                    half done, `export` needs --allow-incomplete, and `usage` incomplete=true. With levels, so do later spans until `confirm-levels`.
                     If the cluster is restating the backfills of a recomputed window there, that goes on unless it has failed.""");
         }
         String query = span + with + "&dry_run=" + dryRun + (endLevels ? "&end_levels=true" : "");

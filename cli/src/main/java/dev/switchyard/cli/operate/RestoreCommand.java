@@ -13,6 +13,8 @@ import dev.switchyard.core.backup.UnrecordedHolds;
 import dev.switchyard.core.control.Command.OpenRestored;
 import dev.switchyard.core.control.Command.SetRetention;
 import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.level.LevelDoubt;
+import dev.switchyard.core.level.LevelHistory;
 import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Durations;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -55,6 +58,9 @@ public final class RestoreCommand extends ClusterCommand {
     /** More than the log times of two sound clusters differ by. */
     private static final Duration JUMP = Duration.ofMinutes(1);
 
+    private static final Duration LOADING = Duration.ofSeconds(10);
+    private static final Duration RECHECK = Duration.ofMillis(200);
+
     @Parameters(
             paramLabel = "FILE|URL",
             description = "A file that `backup` made, or an archive: s3://bucket/prefix or a folder.")
@@ -76,6 +82,9 @@ public final class RestoreCommand extends ClusterCommand {
             description =
                     "With --nothing-lost: go on although the old cluster had unbilled late events, and give them up.")
     private boolean dropLate;
+
+    @Option(names = "--end-levels", description = "Let a file's levels end that this cluster's job does not define.")
+    private boolean endLevels;
 
     @Option(
             names = "--remember",
@@ -159,7 +168,9 @@ public final class RestoreCommand extends ClusterCommand {
         Instant takenBy = backup.takenAt().minus(JUMP);
         clocksJumped = takenBy.isAfter(Instant.now())
                 && takenBy.isAfter(cluster.api().status().logTime());
-        warnOfEndingLevels(backup.start().history().newest().routing());
+        if (!endLevels) {
+            requireLevelsOf(backup.start().history().newest().routing());
+        }
         RestoreProgress done = uploadMended(backup, windows);
         warnOfUnfinished(backup);
         BackupCommand.silence(backup.start()).ifPresent(out::note);
@@ -172,6 +183,10 @@ public final class RestoreCommand extends ClusterCommand {
                 .limit(3)
                 .forEach(some -> out.note("WARNING: for some tenants, "
                         + some.flaw(backup.start().settings()).describe() + ". Invoices count that as incomplete."));
+        if (backup.start().history().eras().stream()
+                .anyMatch(era -> era.routing().hasLevels())) {
+            warnOfLevelsInDoubt();
+        }
         long completeFromS = done.completeFromS();
         if (completeFromS == Long.MIN_VALUE) {
             return out.result(result(backup, null, List.of()), "Restored " + content + ".");
@@ -299,18 +314,29 @@ public final class RestoreCommand extends ClusterCommand {
         return api.postRepeatable(path, slice, RestoreProgress.class);
     }
 
-    private void warnOfEndingLevels(Routing old) {
+    private void requireLevelsOf(Routing old) {
         Set<String> ending = new TreeSet<>();
         old.newest().owners().keySet().forEach(owner -> ending.addAll(old.levelsOf(owner)));
-        if (!ending.isEmpty()) {
+        // Control learns a job's levels as it loads, which may be after `up` has returned.
+        for (long beganNs = System.nanoTime(); !ending.isEmpty(); LockSupport.parkNanos(RECHECK.toNanos())) {
+            boolean isLastLook = System.nanoTime() - beganNs > LOADING.toNanos();
             connect().status().versions().get(0).levels().forEach(ending::remove);
+            if (isLastLook && !ending.isEmpty()) {
+                throw Failure.refused("v1 does not define " + String.join(" or ", ending)
+                        + ", so those levels would end where the backup does. Found the cluster with the old one's"
+                        + " --meters or --jar, or add --end-levels if that is meant");
+            }
         }
-        if (!ending.isEmpty()) {
-            out.note(
-                    "WARNING: v1 does not define " + String.join(" or ", ending)
-                            + ", so those levels end where the backup does."
-                            + " To keep them running, restore into a cluster that is founded with the old one's --meters or --jar.");
-        }
+    }
+
+    private void warnOfLevelsInDoubt() {
+        BackupRecord.Start now = api().get("/v1/backup", BackupRecord.Start.class);
+        new LevelHistory(now.history(), now.settings())
+                .doubts(now.unfinished()).stream()
+                        .filter(LevelDoubt::isOpen)
+                        .limit(3)
+                        .forEach(doubt ->
+                                out.note("WARNING: later invoices count as incomplete too: " + doubt.describe() + "."));
     }
 
     /** A new cluster's default retention would delete what the old one was told to keep. */

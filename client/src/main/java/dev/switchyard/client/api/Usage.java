@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param totals by meter; null unless every window is final
  * @param adjustedTotals the same, with the windows' adjustments so far
  * @param lacksCorrectionsAfter null unless some windows are from a lost cluster's backup, which was taken at this time
+ * @param levelsInDoubt why a level may be wrong; null if none may. Such usage is never sealed.
  */
 public record Usage(
         String status,
@@ -19,7 +20,8 @@ public record Usage(
         List<Part> windows,
         @Nullable List<MeterTotal> totals,
         @Nullable List<MeterTotal> adjustedTotals,
-        @Nullable Instant lacksCorrectionsAfter) {
+        @Nullable Instant lacksCorrectionsAfter,
+        @Nullable String levelsInDoubt) {
     /** @param settled whether an incomplete window, which never says that it is sealed, has stopped changing */
     public record Part(
             Instant start,

@@ -152,9 +152,6 @@ public final class ExportCommand implements Subcommand {
                     + ". Add --allow-incomplete to take what there is");
         }
         standing.flaws().forEach(flaw -> out.note("WARNING: " + flaw + "."));
-        if (standing.levelsInDoubt() != null) {
-            out.note("WARNING: " + standing.levelsInDoubt() + ".");
-        }
         if (standing.lacksCorrectionsAfter() != null) {
             out.note("WARNING: " + InvoiceStanding.describeLoss(standing.lacksCorrectionsAfter()) + ".");
         }

@@ -21,8 +21,6 @@ import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the table {@code levels} for one size of window. A level has a value in windows with no event, and a correction
@@ -30,7 +28,6 @@ import org.slf4j.LoggerFactory;
  * replaces those from there on. Each step counts only if {@code level_feed} is still as it was read.
  */
 final class LevelCopier implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(LevelCopier.class);
     private static final int MOST_NAMED_TENANTS = 256;
     private static final int UNSEALED = 409;
     /** One backfill with a time of 1970 must not have the sink fill every window since. */
@@ -44,6 +41,7 @@ final class LevelCopier implements AutoCloseable {
     private final String source;
 
     private final Staging staging;
+    private final DoubtedLevels doubted;
     private final Corrected wanted;
     private final long firstS;
     private final long sinceS;
@@ -79,7 +77,12 @@ final class LevelCopier implements AutoCloseable {
         LevelHistory levels = new LevelHistory(history, cluster.settings());
         sinceS = Math.max(firstS, levels.sinceS());
         begin();
-        noteDoubt(levels.inDoubtFrom(cluster.unfinished().flaws()));
+        doubted = new DoubtedLevels(
+                sql,
+                sizeS,
+                levels.doubts(cluster.unfinished()),
+                history.newest().timeS());
+        doubted.add();
         String[] feed = sql.query(
                         "SELECT concat_ws(' ', extract(epoch FROM until)::bigint, position, restatements) FROM level_feed WHERE window_s = ?",
                         sizeS)
@@ -103,18 +106,6 @@ final class LevelCopier implements AutoCloseable {
                     "DELETE FROM levels WHERE window_s = ? AND window_start >= coalesce(?::timestamptz, '-infinity')",
                     sizeS,
                     keptFrom);
-        }
-    }
-
-    private void noteDoubt(@Nullable Instant from) {
-        int changed = sql.update(
-                "UPDATE level_feed SET in_doubt_from = ?::timestamptz WHERE in_doubt_from IS DISTINCT FROM ?::timestamptz",
-                from,
-                from);
-        if (changed > 0 && from != null) {
-            LOG.warn(
-                    "Events or corrections from {} on were lost, so a level that has had no event since may be wrong",
-                    from);
         }
     }
 
@@ -208,7 +199,11 @@ final class LevelCopier implements AutoCloseable {
                 break;
             }
         }
-        return !overtaken && stored.equals(wanted);
+        boolean isUpToDate = !overtaken && stored.equals(wanted);
+        if (isUpToDate) {
+            doubted.dropOthers();
+        }
+        return isUpToDate;
     }
 
     /** Returns whether they have sealed. */

@@ -16,9 +16,7 @@ CREATE TABLE level_feed (
     source text NOT NULL,
     until timestamptz NOT NULL,
     position bigint NOT NULL,
-    restatements bigint NOT NULL,
-    -- Events or corrections from then on were lost, so a level that has had no event since may be wrong.
-    in_doubt_from timestamptz
+    restatements bigint NOT NULL
 );
 
 -- The values of distinct meters in each sealed window, adjustments included.
@@ -86,7 +84,8 @@ LANGUAGE plpgsql STABLE PARALLEL SAFE COST 1000 AS $$
 BEGIN
     RAISE EXCEPTION 'the totals of the % s window at % cannot be trusted: the table missed lists % to % as %',
         span.window_s, window_start, span.since, span.until, span.reason
-    USING HINT = 'Limit window_s and window_start in WHERE to other windows, or read what there is from known_totals.';
+    USING HINT = 'Limit window_s and window_start in WHERE to other windows, or read what there is from known_totals.'
+        || CASE span.reason WHEN 'levels_in_doubt' THEN ' For later windows, see switchyard confirm-levels --help.' ELSE '' END;
 END $$;
 
 CREATE FUNCTION refuse_size(span missed) RETURNS timestamptz
@@ -149,7 +148,6 @@ DECLARE
     past timestamptz;
     tiled_from timestamptz;
     tiled_until timestamptz;
-    in_doubt timestamptz := (SELECT min(in_doubt_from) FROM level_feed);
     tiles text := 'false';
     tile CONSTANT text := ' OR (window_s = %s AND window_start >= %L AND window_start < %L)';
 BEGIN
@@ -167,10 +165,6 @@ BEGIN
     END LOOP;
     IF (tiled_from, tiled_until) IS DISTINCT FROM (since, until) THEN
         RAISE EXCEPTION 'the period from % to % does not consist of whole windows that the sink copies', since, until;
-    END IF;
-    IF in_doubt < until THEN
-        RAISE WARNING 'events or corrections from % on were lost, so a level that has had no event since may be wrong', in_doubt
-        USING HINT = 'A tenant''s usage has levels_in_doubt if that concerns it.';
     END IF;
     RETURN QUERY EXECUTE format($query$
         SELECT tenant COLLATE "default", meter COLLATE "default", aggregate, dimensions, count, sum, without_value,

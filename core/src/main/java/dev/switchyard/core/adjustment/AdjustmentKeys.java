@@ -13,6 +13,7 @@ public final class AdjustmentKeys {
     public static final byte[] HEADS = key('V');
     public static final byte[] ORDERS = key('Q');
     public static final byte[] FLAWS = key('G');
+    public static final byte[] CONFIRMED_LEVELS = key('X');
     public static final byte[] REQUESTS = key('O');
     public static final byte[] DRAFTS = key('H');
     public static final byte[] ENDED_DRAFTS = key('J');

@@ -201,7 +201,8 @@ public final class RestorePoint {
                 old.unfinished().orders().stream()
                         .filter(order -> order.target().fromS() < fromS || order.state() == Order.State.INHERITED)
                         .toList(),
-                old.unfinished().flaws());
+                old.unfinished().flaws(),
+                old.unfinished().confirmed());
         return new BackupRecord.Start(
                 old.clusterId(),
                 old.settings(),

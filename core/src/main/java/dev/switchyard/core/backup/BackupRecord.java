@@ -94,7 +94,8 @@ public sealed interface BackupRecord {
             return new Unfinished(
                     unfinished.orders(),
                     Stream.concat(unfinished.flaws().stream(), waiting.stream().map(each -> each.flaw(settings)))
-                            .toList());
+                            .toList(),
+                    unfinished.confirmed());
         }
 
         /** How many windows with events the backup lacks or holds half corrected, at least. None means that it holds every event. */

@@ -15,6 +15,7 @@ import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.ledger.reply.WindowScan;
 import dev.switchyard.core.ledger.table.RowSpace;
+import dev.switchyard.core.level.LevelDoubt;
 import dev.switchyard.core.level.LevelHistory;
 import dev.switchyard.core.level.LevelQuery;
 import dev.switchyard.core.level.LevelSpan;
@@ -35,8 +36,8 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
-import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -200,13 +201,16 @@ public final class LedgerReads {
         }
         LevelSpan span = new LevelSpan(query.runs(), settings.windowsS());
         long firstS = levels.areDefinedFromFounding() ? span.earliestS() : levels.sinceS();
-        Instant loss = Era.firstLossAfter(firstS, restoration.eras(), restoration.completeFromS());
         InvoiceStanding.Query earlier = new InvoiceStanding.Query(query.tenant(), span.before(firstS));
         return standing.withLevels(
-                unfinished
-                        .standingOf(earlier, 0, true)
-                        .lackingCorrectionsAfter(loss != null && loss.getEpochSecond() < span.toS() ? loss : null),
-                Head.newestNumber(revisions.heads()));
+                unfinished.standingOf(earlier, 0, true).awaited(),
+                Head.newestNumber(revisions.heads()),
+                levels.doubts(revisions.unfinished()).stream()
+                        .filter(doubt ->
+                                span.fromS() < doubt.untilS() && doubt.lost().meets(earlier.cells()))
+                        .max(Comparator.comparingLong(LevelDoubt::untilS))
+                        .map(LevelDoubt::describe)
+                        .orElse(null));
     }
 
     /** Quick. The result does the rest on any thread, and is empty if the cluster has no levels. */
@@ -428,7 +432,18 @@ public final class LedgerReads {
                 revisions.unfinished().toMend(),
                 vitals.ignoredCommits(),
                 vitals.refusedCommits(),
-                vitals.memory());
+                vitals.memory(),
+                openDoubt());
+    }
+
+    private @Nullable String openDoubt() {
+        Unfinished left = revisions.unfinished();
+        return Stream.ofNullable(left.flaws().isEmpty() && restoration.eras().isEmpty() ? null : levels())
+                .flatMap(levels -> levels.doubts(left).stream())
+                .filter(LevelDoubt::isOpen)
+                .map(LevelDoubt::describe)
+                .findFirst()
+                .orElse(null);
     }
 
     LedgerVitals vitals() {

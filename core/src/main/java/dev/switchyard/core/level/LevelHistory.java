@@ -6,8 +6,8 @@ import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.revision.Cells;
-import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.Head;
+import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.core.rows.LevelTotals;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.timeline.BucketSet;
@@ -15,9 +15,7 @@ import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
-import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,25 +60,19 @@ public final class LevelHistory {
         return Math.max(settings.latenessS(), settings.graceS()) + 1;
     }
 
-    /** The start of the first window that may lack a level's change, through a flaw or a lost cluster; null if none does. */
-    public @Nullable Instant inDoubtFrom(List<Flaw> flaws) {
-        long firstS = areDefinedFromFounding() ? 0 : sinceS();
-        Stream<Window> lost = IntStream.range(1, eras.size())
+    /** Those of lost clusters come first. */
+    public List<LevelDoubt> doubts(Unfinished left) {
+        if (eras.stream().noneMatch(era -> era.routing().hasLevels())) {
+            return List.of();
+        }
+        Stream<LevelDoubt> losses = IntStream.range(1, eras.size())
                 .filter(next ->
                         eras.get(next).completeFromS() != eras.get(next - 1).completeFromS())
-                .mapToObj(next -> {
-                    Era old = eras.get(next - 1);
-                    long unsealedS = Window.containing(
-                                    settings.smallestS(),
-                                    Math.min(old.timeS(), old.sealedThroughS()) - sealDelayS(settings))
-                            .startS();
-                    return new Window(eras.get(next).completeFromS() - unsealedS, unsealedS);
-                });
-        return Stream.concat(lost, flaws.stream().map(flaw -> flaw.cells().span()))
-                .filter(span -> span.endS() > firstS)
-                .map(span -> Instant.ofEpochSecond(Math.max(firstS, span.startS())))
-                .min(Comparator.naturalOrder())
-                .orElse(null);
+                .mapToObj(next -> LevelDoubt.ofLoss(eras.get(next - 1), eras.get(next), left.confirmed(), settings));
+        return Stream.concat(losses, left.flaws().stream().flatMap(flaw -> LevelDoubt.ofFlaw(flaw, left.confirmed())))
+                .map(doubt -> areDefinedFromFounding() ? doubt : doubt.since(sinceS(), settings))
+                .filter(doubt -> doubt.lost().any())
+                .toList();
     }
 
     /** The levels that some of these cells' adjusted totals have, and that this build of the newest cluster does not define. */

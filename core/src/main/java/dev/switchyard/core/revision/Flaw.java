@@ -29,7 +29,7 @@ public record Flaw(
         }
     }
 
-    Flaw with(Cells others) {
+    public Flaw with(Cells others) {
         return new Flaw(cause, others, inherited, owner);
     }
 

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param lacksCorrectionsAfter if some of the windows are from a cluster that was lost: when its backup was taken. Nothing can
  *     tell whether it corrected them later, so that is said, and is no flaw.
  * @param restatements only in a cluster with levels: how many it had made. A reader of those must see no later one.
- * @param levelsInDoubt why the levels that the windows begin with may be wrong. Nothing would ever end that as a flaw, so it is only said.
+ * @param levelsInDoubt why the levels that the windows begin with may be wrong. It is the last of the flaws too.
  */
 public record InvoiceStanding(
         long position,
@@ -44,20 +44,13 @@ public record InvoiceStanding(
                 position, sealed, BACKFILLS, flaws, lacksCorrectionsAfter, restatements, levelsInDoubt);
     }
 
-    /** @param earlier of the windows before, whose corrections reach into these through the levels */
-    public InvoiceStanding withLevels(InvoiceStanding earlier, long restated) {
-        String doubt = Stream.concat(
-                        earlier.flaws.stream(),
-                        Stream.ofNullable(earlier.lacksCorrectionsAfter)
-                                .map(backedUp -> "a cluster was lost after its backup of " + backedUp))
-                .map(cause -> "a level that has had no event since may be wrong, because " + cause)
-                .findFirst()
-                .orElse(null);
+    /** @param awaitedEarlier in the windows before, whose corrections reach into these through the levels */
+    public InvoiceStanding withLevels(@Nullable String awaitedEarlier, long restated, @Nullable String doubt) {
         return new InvoiceStanding(
                 position,
                 sealed,
-                awaited != null ? awaited : earlier.awaited,
-                flaws,
+                awaited != null ? awaited : awaitedEarlier,
+                Stream.concat(flaws.stream(), Stream.ofNullable(doubt)).toList(),
                 lacksCorrectionsAfter,
                 restated,
                 doubt);

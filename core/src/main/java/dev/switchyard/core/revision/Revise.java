@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Revise.Drop.class, name = "drop"),
     @JsonSubTypes.Type(value = Revise.MendFailed.class, name = "mend_failed"),
     @JsonSubTypes.Type(value = Revise.Abandon.class, name = "abandon"),
-    @JsonSubTypes.Type(value = Revise.HandOver.class, name = "hand_over")
+    @JsonSubTypes.Type(value = Revise.HandOver.class, name = "hand_over"),
+    @JsonSubTypes.Type(value = Revise.ConfirmLevels.class, name = "confirm_levels")
 })
 public sealed interface Revise {
     /**
@@ -61,6 +62,9 @@ public sealed interface Revise {
 
     /** Gives some cells' later backfills to a build. */
     record HandOver(Asked asked) implements Revise {}
+
+    /** See {@link ConfirmedLevels}. */
+    record ConfirmLevels(long fromS) implements Revise {}
 
     /**
      * An operator's request.

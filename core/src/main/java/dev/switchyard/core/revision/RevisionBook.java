@@ -99,6 +99,8 @@ public final class RevisionBook {
             revisions.orders.replaceIf(
                     order -> order.needsMending() && order.target().span().equals(failed.window()),
                     order -> order.in(Order.State.OPEN));
+        } else if (step instanceof Revise.ConfirmLevels word) {
+            revisions.confirmLevels(word.fromS(), settings.windowsS());
         } else if (step instanceof Revise.Abandon abandon && admit(abandon.asked())) {
             revisions.abandon(abandon.asked().target().cells(settings.windowsS()));
         } else if (step instanceof Revise.HandOver over

@@ -3,6 +3,7 @@ package dev.switchyard.core.revision;
 import dev.switchyard.core.adjustment.AdjustmentKeys;
 import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.core.worker.Build;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,17 +22,19 @@ final class Revisions {
     final StoredList<Head> heads;
     final StoredList<Order> orders;
     final StoredList<Flaw> flaws;
+    private final StoredList<ConfirmedLevels> confirmed;
     private final StoredList<Taken> requests;
 
     Revisions(SortedStore store) {
         heads = new StoredList<>(store, AdjustmentKeys.HEADS, Head.class);
         orders = new StoredList<>(store, AdjustmentKeys.ORDERS, Order.class);
         flaws = new StoredList<>(store, AdjustmentKeys.FLAWS, Flaw.class);
+        confirmed = new StoredList<>(store, AdjustmentKeys.CONFIRMED_LEVELS, ConfirmedLevels.class);
         requests = new StoredList<>(store, AdjustmentKeys.REQUESTS, Taken.class);
     }
 
     Unfinished unfinished() {
-        return new Unfinished(orders.all(), flaws.all());
+        return new Unfinished(orders.all(), flaws.all(), confirmed.all());
     }
 
     /** Takes a request, unless it was held up on its way while another one for its cells came. */
@@ -112,7 +115,22 @@ final class Revisions {
         withdraw(cells, stuck);
     }
 
+    void confirmLevels(long fromS, List<Long> sizesS) {
+        ConfirmedLevels word = new ConfirmedLevels(
+                fromS,
+                flaws.all().stream()
+                        .map(Flaw::cells)
+                        .filter(Cells::any)
+                        .map(cells ->
+                                cells.intersection(Cells.within(cells.span().startS(), fromS, sizesS, Tenants.ALL)))
+                        .reduce(Cells.NONE, Cells::union));
+        if (!confirmed.all().contains(word)) {
+            confirmed.add(word);
+        }
+    }
+
     void inherit(Unfinished backup) {
+        backup.confirmed().forEach(confirmed::add);
         backup.orders().forEach(order -> orders.add(order.in(Order.State.INHERITED)));
         backup.flaws().forEach(flaw -> flaws.add(new Flaw(flaw.cause(), flaw.cells(), true, null)));
     }

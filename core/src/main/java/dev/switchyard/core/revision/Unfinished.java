@@ -1,27 +1,41 @@
 package dev.switchyard.core.revision;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** All that keeps sealed windows from being fit for an invoice. A backup carries it. */
-public record Unfinished(List<Order> orders, List<Flaw> flaws) {
+/**
+ * All that keeps sealed windows from being fit for an invoice. A backup carries it.
+ *
+ * @param confirmed where the reach of flaws and losses into later levels ends
+ */
+public record Unfinished(
+        List<Order> orders,
+        List<Flaw> flaws,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ConfirmedLevels> confirmed) {
     public static final Unfinished NONE = new Unfinished(List.of(), List.of());
 
-    /** Release 0.4 wrote the last two in place of the first two. */
+    public Unfinished(List<Order> orders, List<Flaw> flaws) {
+        this(orders, flaws, List.of());
+    }
+
+    /** Release 0.4 wrote the last two in place of the others. */
     @JsonCreator
     static Unfinished stored(
             @JsonProperty("orders") @Nullable List<Order> orders,
             @JsonProperty("flaws") List<Flaw> flaws,
+            @JsonProperty("confirmed") @Nullable List<ConfirmedLevels> confirmed,
             @JsonProperty("spans") List<OlderLists.Span> spans,
             @JsonProperty("stale") List<OlderLists.Stale> stale) {
         return orders == null
                 ? new Unfinished(OlderLists.orders(spans, stale), List.of())
-                : new Unfinished(orders, List.copyOf(flaws));
+                : new Unfinished(orders, List.copyOf(flaws), Objects.requireNonNullElse(confirmed, List.of()));
     }
 
     /** The one rule for whether totals are fit for an invoice. */

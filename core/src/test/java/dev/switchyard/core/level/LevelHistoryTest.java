@@ -6,16 +6,12 @@ import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.Selection;
-import dev.switchyard.core.revision.Cells;
-import dev.switchyard.core.revision.Flaw;
-import dev.switchyard.core.revision.Tenants;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.job.LevelSource;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -64,28 +60,6 @@ class LevelHistoryTest {
                 .filteredOn(speaker -> speaker.meters().contains("vcpus"))
                 .extracting(speaker -> List.of(speaker.fromS(), speaker.untilS()))
                 .containsExactly(List.of(PATCHED_S, droppedS));
-    }
-
-    @Test
-    void levelsAreInDoubtFromTheFirstWindowThatALostClustersBackupLacked() {
-        long backedUpS = hour(20).startS() + 930;
-        Era lost =
-                new Era(backedUpS, timeline.routing(), Map.of("v1", backedUpS), Long.MIN_VALUE).of("lost", FOUNDED_S);
-        Era restored = new Era(NOW_S, timeline.routing(), Map.of("v1", NOW_S), hour(22).startS());
-
-        assertThat(new LevelHistory(new History(List.of(lost, restored), 0, Map.of(), 0, hour(21).startS()), SETTINGS)
-                        .inDoubtFrom(List.of()))
-                .isEqualTo(Instant.ofEpochSecond(hour(20).startS()));
-        assertThat(history().inDoubtFrom(List.of())).isNull();
-    }
-
-    @Test
-    void soAreTheyFromAFlawUnlessThatIsOlderThanEveryLevel() {
-        List<Flaw> flaws = Stream.of(hour(3), hour(30))
-                .map(window -> new Flaw(Flaw.Cause.RECOMPUTE, Cells.of(window, Tenants.named("acme")), false, null))
-                .toList();
-
-        assertThat(history().inDoubtFrom(flaws)).isEqualTo(Instant.ofEpochSecond(hour(30).startS()));
     }
 
     private void patch(String build, long atS, String... meters) {

@@ -84,6 +84,7 @@ public final class RestateRoute implements AutoCloseable {
                         "/v1/restated-spans",
                         Access.READ,
                         request -> node.ledger.adjustments().cut().thenApply(RestateRoute::spans)),
+                new ConfirmLevelsRoute(node.ledger, node.settings()).route(),
                 new InvoiceStandingRoute(node.ledger, node.settings()).route());
     }
 

@@ -119,6 +119,7 @@ class LogForMendingTest {
                         stale,
                         0,
                         0,
-                        new LedgerSummary.Memory(0, 0, false)));
+                        new LedgerSummary.Memory(0, 0, false),
+                        null));
     }
 }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An invoice's levels equal a plain integral, from the first event on and with no checkpoint. Where the rules leave a
- * choice of events or builds, or the cluster names a flaw, a key is in doubt until its next event, and an invoice that has such a key goes unchecked.
+ * choice of events or builds, a key is in doubt until its next event, and an invoice that has such a key goes unchecked.
+ * A flaw or a loss in an earlier window excuses only an invoice whose reader allowed that.
  */
 final class LevelsAreIntegrals {
     /** This far from every event, the clocks have jumped over a window, and it is like the one before. */
@@ -60,11 +61,13 @@ final class LevelsAreIntegrals {
     private final RightTotals right;
     private final List<Long> sizesS;
     private final long firstS;
+    private final boolean complete;
     private final NavigableSet<Long> busyS;
     private final Map<Map<String, String>, BigDecimal> values = new HashMap<>();
     private boolean inDoubt;
 
-    private LevelsAreIntegrals(RightTotals right, long firstS, NavigableSet<Long> busyS) {
+    private LevelsAreIntegrals(RightTotals right, long firstS, NavigableSet<Long> busyS, boolean complete) {
+        this.complete = complete;
         this.busyS = busyS;
         this.right = right;
         this.firstS = firstS;
@@ -84,7 +87,7 @@ final class LevelsAreIntegrals {
         List<Object> wanted = new ArrayList<>();
         for (RightTotals right : RightTotals.all(
                 books, invoice.tenant(), new Window(invoice.span().endS() - firstS, firstS), read, read.endedMs())) {
-            LevelsAreIntegrals integral = new LevelsAreIntegrals(right, firstS, busyS);
+            LevelsAreIntegrals integral = new LevelsAreIntegrals(right, firstS, busyS, invoice.complete());
             windows.forEach(integral::add);
             if (integral.inDoubt || plain(integral.values).equals(plain(billed))) {
                 return !integral.inDoubt && !billed.isEmpty();
@@ -136,7 +139,12 @@ final class LevelsAreIntegrals {
             running.clear();
             return;
         }
-        boolean flawed = right.books().hasFlaw.test(right.tenant(), window);
+        Violation.unless(
+                !complete || defined.contains(false) || !right.books().hasLostEvents(window, right.tenant(), true),
+                "%s's levels pass for complete, though %s has lost events",
+                right.tenant(),
+                window);
+        boolean flawed = !complete && right.books().hasFlaw.test(right.tenant(), window);
         UnaryOperator<Change> known = change -> defined.contains(false) || flawed ? change.inDoubt() : change;
         running.replaceAll((key, level) -> known.apply(level));
         right.inPeriod(window).rows().entrySet().stream()

@@ -17,7 +17,6 @@ import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.ledger.reply.WindowView;
-import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.core.timeline.Advance;
@@ -30,7 +29,6 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Window;
-import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.simulator.node.LedgerReplica;
 import dev.switchyard.simulator.node.MemorySealedStore;
 import dev.switchyard.simulator.world.World;
@@ -94,10 +92,8 @@ public final class Referee {
                 new Restatements(world, settings),
                 restoredFrom,
                 window -> ledger.reads().window(window, "").origin() == Origin.INCOMPLETE,
-                (tenant, window) -> !ledger.reads()
-                        .invoiceStanding(new InvoiceStanding.Query(tenant, List.of(WindowRun.of(window))))
-                        .flaws()
-                        .isEmpty());
+                (tenant, window) -> ledger.reads().corrections().unfinished().flaws().stream()
+                        .anyMatch(flaw -> flaw.cells().at(window).contains(tenant)));
         invoices = new InvoicesAreExact(books);
         adjustments = new AdjustmentsAreExact(settings, events, decisions, books.restatements, ledger);
         exact = new FinalIsExact(settings, events, decisions);

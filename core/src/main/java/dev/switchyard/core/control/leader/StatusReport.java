@@ -165,6 +165,9 @@ public record StatusReport(
                             warnings.add(idle.version() + " does not run on " + node.name() + ": " + idle.cause()));
         }
         warnings.addAll(identityWarnings().all());
+        if (ledger != null && ledger.levelsInDoubt() != null) {
+            warnings.add("Invoices count as incomplete: " + ledger.levelsInDoubt() + ".");
+        }
         archive().warning(timeline.timeS()).ifPresent(warnings::add);
         for (String zone : census.complete(roster, nowMs) ? census.silentZones(roster, nowMs) : Set.<String>of()) {
             warnings.add(

@@ -4,6 +4,7 @@ import dev.switchyard.core.revision.Order;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Window;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the ledger stands.
@@ -14,6 +15,7 @@ import java.util.List;
  * @param recent the states of the newest opened windows of each size, oldest first
  * @param comparisons the newest ones of shadows on trial, oldest first
  * @param toMend the backfills that recomputes have yet to restate
+ * @param levelsInDoubt why the levels of all windows to come may be wrong, if they may
  */
 public record LedgerSummary(
         long timeS,
@@ -25,7 +27,8 @@ public record LedgerSummary(
         List<Order> toMend,
         long ignoredCommits,
         long refusedCommits,
-        Memory memory) {
+        Memory memory,
+        @Nullable String levelsInDoubt) {
     /** As of its newest epoch. */
     public int logs() {
         return lanes.stream().mapToInt(lane -> lane.cursorsS().length).min().orElse(0);

@@ -443,7 +443,8 @@ final class Rig {
                         List.copyOf(toMend),
                         0,
                         0,
-                        new LedgerSummary.Memory(0, 1, false)),
+                        new LedgerSummary.Memory(0, 1, false),
+                        null),
                 nowMs);
         leader.observeTraffic(traffic, nowMs);
     }

@@ -2,6 +2,7 @@ package dev.switchyard.server.api.reads;
 
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.level.Corrected;
+import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -58,10 +59,19 @@ public final class AdjustedRowsRoute {
     private Route levelsRoute(RowReads reads) {
         return Route.get("/v1/windows/{size}/{start}/levels", Access.READ, request -> {
                     WindowRun all = windows(request);
-                    WindowLevelsQuery query = new WindowLevelsQuery(all, rows(request), request.flag("unsealed"));
-                    return reads.answer(request, levels(request, all, (int) all.count()), () -> query);
+                    WindowLevelsQuery query = new WindowLevelsQuery(
+                            all, rows(request), request.flag("unsealed"), request.flag("incomplete"));
+                    WantedLevels wanted = levels(request, all, (int) all.count());
+                    return requireFlawless(query).thenCompose(fit -> reads.answer(request, wanted, () -> query));
                 })
-                .withQuery("tenant", "buckets", "windows", "unsealed", "through", "restatements");
+                .withQuery("tenant", "buckets", "windows", "unsealed", "incomplete", "through", "restatements");
+    }
+
+    private CompletableFuture<Void> requireFlawless(WindowLevelsQuery query) {
+        return query.incompleteWanted()
+                ? CompletableFuture.completedFuture(null)
+                : ledger.invoiceStanding(new InvoiceStanding.Query(query.rows().tenant(), query.runs()))
+                        .thenAccept(UsageTotals::requireFlawless);
     }
 
     private static WantedLevels levels(Request request, WindowRun all, int cells) {

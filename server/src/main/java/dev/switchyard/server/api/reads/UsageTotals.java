@@ -60,10 +60,16 @@ record UsageTotals(
         if (awaited != null) {
             throw new Problem(503, awaited);
         }
-        if (!standing.flaws().isEmpty() && !incompleteWanted) {
-            throw new Problem(410, standing.flaws().get(0) + ". Add incomplete=true to read what there is");
+        if (!incompleteWanted) {
+            requireFlawless(standing);
         }
         return standing.flaws().isEmpty() ? ofWindows : new Overall("incomplete", false);
+    }
+
+    static void requireFlawless(InvoiceStanding standing) {
+        if (!standing.flaws().isEmpty()) {
+            throw new Problem(410, standing.flaws().get(0) + ". Add incomplete=true to read what there is");
+        }
     }
 
     /** Nobody invoices from it, so a total that may be short is marked, and not refused. */

@@ -19,7 +19,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The value of each level in each of some windows, adjustments included, as lines of JSON. Each window is a group of the sorter. */
-record WindowLevelsQuery(WindowRun run, Selection rows, boolean unsealedWanted) implements RowReads.Query {
+record WindowLevelsQuery(WindowRun run, Selection rows, boolean unsealedWanted, boolean incompleteWanted)
+        implements RowReads.Query {
     private record Line(
             Instant start,
             String tenant,
@@ -48,7 +49,7 @@ record WindowLevelsQuery(WindowRun run, Selection rows, boolean unsealedWanted) 
     @Override
     public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted) {
         for (WindowRead window : windows) {
-            WindowHeader header = WindowReply.headerOf(window.rows(), true);
+            WindowHeader header = WindowReply.headerOf(window.rows(), incompleteWanted);
             if (header == null || !(unsealedWanted || header.sealed())) {
                 throw new Problem(
                         409,

@@ -33,12 +33,12 @@ export async function showPeriods(status, tenant) {
   drawUsage(status, windows, sizeS);
 }
 
-function periodParts(name, { error, status, through, adjusted_totals: totals }) {
+function periodParts(name, { error, status, through, adjusted_totals: totals, levels_in_doubt: doubt }) {
   const heading = el("p", el("b", name), el("small.muted", through ? ` until ${moment(through)} UTC, with adjustments` : ""));
   if (error) return [heading, el("p.bad", error.message)];
   return [
     heading,
-    status === "incomplete" && el("p.warn", "This is known to be incomplete."),
+    status === "incomplete" && el("p.warn", `This is known to be incomplete${doubt ? `: ${doubt}` : ""}.`),
     totals?.length ? table(["Meter", "#Value"], totals.map((row) => [meterOf(row), valueOf(row)])) : note("No usage in a final window."),
   ];
 }
