@@ -26,8 +26,8 @@ Every window was final within 1 s in all runs, but for the cold start's first (1
   With no handover under way, the p99 was 450 ms at 30, 470 at 60, 700 at 75 and 1,400 at 90.
 - **A mixed request takes about 200 ms at any rate,** since it waits for a gateway's round, a relay's and the slowest of 200 logs. A routed one takes 85.
 - **Control's own handovers made the worst intervals.** The p99 of 3.7 s in the cold run's step of 60, of 4.4 s in the warm one's of 75, and of 6.6 s before any machine was lost each began with a round of them.
-- **A cold cluster carried almost nothing for 20 s** of an offered 4M/s, with its machines 72 to 94% busy. They were compiling, and storing their classes.
-- **Routed requests fell to a quarter of their peak past the limit.** One gateway, which led two logs, was saturated. Nearly all of the wait was in `load`, whose queue for that node held up the others.
+- **A cold cluster carried almost nothing for 20 s** of an offered 4M/s, with its machines 72 to 94% busy. They were storing their classes then, and probably compiling.
+- **Routed requests fell to a quarter of their peak past the limit.** One gateway, which led two logs, was saturated. Nearly all of the wait was in `load`, whose queue for that node probably held up the others.
 
 ## Leading costs more than control thinks
 

@@ -151,6 +151,7 @@ nodes = {node.name: node for node in map(Node, range(1, 10))}
 for node in nodes.values():
     node.start('--found')
 while {r['health'] for group in groups() for r in group['replicas']} != {'current'}:
+    sh(f'SWITCHYARD_TOKEN={token} {build}/bin/switchyard confirm-time $(date -u +%FT%TZ) --url $(cat urls) --ca certs/ca.pem 2>&1 || true')  # From 0.5 on.
     time.sleep(1)
 clients = subprocess.Popen([here + '/../check-of-promises/drive', cluster, logs + '/c1'], start_new_session=True)
 threading.Thread(target=follow, args=[time.time()], daemon=True).start()
