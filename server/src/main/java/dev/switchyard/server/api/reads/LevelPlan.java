@@ -78,12 +78,15 @@ final class LevelPlan {
         List<Window> untiled = answer.incomplete().stream()
                 .filter(window -> !incomplete.containsKey(window))
                 .toList();
-        if (answer.outdatedFromS().entrySet().stream()
-                        .allMatch(bucket -> bucket.getValue() >= checkpointS(bucket.getKey()))
-                && untiled.isEmpty()) {
+        List<Integer> outdated = answer.outdatedFromS().entrySet().stream()
+                .filter(bucket -> bucket.getValue() < checkpointS(bucket.getKey()))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (outdated.isEmpty() && untiled.isEmpty()) {
             return CompletableFuture.completedFuture(Optional.of(answer));
         }
-        answer.outdatedFromS().forEach((bucket, fromS) -> choose(bucket, Math.min(fromS, checkpointS(bucket))));
+        // The one before may have been left since the correction, though it too lies after the corrected time.
+        outdated.forEach(bucket -> choose(bucket, checkpointS(bucket) - 1));
         PartlyRestored partlyRestored = new PartlyRestored(node.ledger(), node.settings());
         return inTurn(
                         untiled,

@@ -16,7 +16,6 @@ import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.server.ledger.Tiling;
 import dev.switchyard.server.ledger.WindowRead;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -38,6 +37,9 @@ final class LevelRead implements AutoCloseable {
     private final LevelSpan span;
     private final Steps steps;
 
+    /** No checkpoint may be later: a window from then on has not sealed, or its rows are not among the steps. */
+    private long sealedUntilS;
+
     LevelRead(ReadServices node, WantedLevels wanted, Selection rows, long limitBytes, Executor threads) {
         this.node = node;
         this.wanted = wanted;
@@ -46,6 +48,7 @@ final class LevelRead implements AutoCloseable {
         this.threads = threads;
         span = new LevelSpan(wanted.runs(), node.settings().windowsS());
         steps = new Steps(new RowSorter(node.files(), limitBytes > RowSink.PAGE_BYTES), span.sizesS());
+        sealedUntilS = span.fromS();
     }
 
     /** Takes each block of the span's own windows. */
@@ -59,7 +62,9 @@ final class LevelRead implements AutoCloseable {
                 || windows.stream().anyMatch(window -> window.rows().header() == null)) {
             return CompletableFuture.completedFuture(null);
         }
-        return fold(totals, windows.stream().allMatch(LevelRead::isSealed), Long.MIN_VALUE);
+        boolean sealed = windows.stream().allMatch(LevelRead::isSealed);
+        sealedUntilS = sealed ? span.toS() : span.fromS();
+        return fold(totals, sealed, Long.MIN_VALUE);
     }
 
     private static boolean isSealed(WindowRead window) {
@@ -78,7 +83,7 @@ final class LevelRead implements AutoCloseable {
                     long fromS = Math.max(answer.rowsFromS(), plan.firstCheckpointS());
                     long stopS = fromS + MOST_WINDOWS_AT_ONCE * span.largestS();
                     return stopS < span.openingS() && fromS >= reachedS
-                            ? leaveCheckpoint(stopS, answer.corrected())
+                            ? leaveCheckpoint(stopS, answer.corrected(), sealed)
                                     .thenCompose(done -> fold(totals, sealed, stopS))
                             : fold(plan, answer, totals, sealed);
                 }));
@@ -96,12 +101,12 @@ final class LevelRead implements AutoCloseable {
     }
 
     /** By a read of one window there, whose own rows and values nobody wants. */
-    private CompletableFuture<Void> leaveCheckpoint(long atS, Corrected corrected) {
+    private CompletableFuture<Void> leaveCheckpoint(long atS, Corrected corrected, boolean sealed) {
         List<WindowRun> there = List.of(WindowRun.of(new Window(span.largestS(), atS)));
         LevelRead earlier =
                 new LevelRead(node, new WantedLevels(there, 1, corrected, null, 0), rows, limitBytes, threads);
         RowSorter unwanted = new RowSorter(node.files());
-        return earlier.fold(unwanted, false, Long.MAX_VALUE).whenComplete((done, failure) -> {
+        return earlier.fold(unwanted, sealed, Long.MAX_VALUE).whenComplete((done, failure) -> {
             earlier.close();
             unwanted.close();
         });
@@ -117,21 +122,25 @@ final class LevelRead implements AutoCloseable {
                     steps.addCheckpoint(bucket, tenant == null ? block : RowReader.rowsOf(tenant, block));
                     requireRoom();
                 }));
-        List<WindowRead> earlier = new ArrayList<>();
-        return LevelPlan.inTurn(
-                        plan.parts(plan.hasIncomplete()),
-                        part -> read(part, answer, plan).thenAccept(earlier::addAll))
-                .thenRun(() -> earlier.forEach(window -> requireReady(window, sealed)))
+        List<LevelQuery.Part> calls = plan.parts(plan.hasIncomplete()).stream()
+                .flatMap(part -> callsFor(part, answer))
+                .toList();
+        return LevelPlan.inTurn(calls, part -> read(part, plan).thenAccept(earlier -> dependOn(earlier, sealed)))
                 .thenCompose(done ->
                         LevelPlan.inTurn(plan.adjusted(), each -> adjust(each.getKey(), each.getValue(), answer, plan)))
-                .thenApply(done -> earlier.stream()
-                        .filter(window -> !isSealed(window))
-                        .mapToLong(window -> window.rows().window().startS())
-                        .reduce(sealed ? span.toS() : span.fromS(), Math::min))
-                .thenAcceptAsync(sealedUntilS -> foldSteps(plan, answer, totals, sealedUntilS), threads);
+                .thenRunAsync(() -> foldSteps(plan, answer, totals), threads);
     }
 
-    private void foldSteps(LevelPlan plan, LevelQuery.Answer answer, RowSorter totals, long sealedUntilS) {
+    private void dependOn(List<WindowRead> earlier, boolean sealed) {
+        for (WindowRead window : earlier) {
+            requireReady(window, sealed);
+            if (!isSealed(window)) {
+                sealedUntilS = Math.min(sealedUntilS, window.rows().window().startS());
+            }
+        }
+    }
+
+    private void foldSteps(LevelPlan plan, LevelQuery.Answer answer, RowSorter totals) {
         try (NewCheckpoints opening = plan.toLeave(span.openingS(), sealedUntilS, answer);
                 NewCheckpoints closing = plan.toLeave(
                         span.closingS(), span.closingS() > span.openingS() ? sealedUntilS : Long.MIN_VALUE, answer)) {
@@ -147,13 +156,19 @@ final class LevelRead implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<List<WindowRead>> read(LevelQuery.Part part, LevelQuery.Answer answer, LevelPlan plan) {
-        long sinceS = part.windows().sizeS() == span.largestS() ? answer.rowsFromS() : answer.sinceS();
-        WindowRun run = new WindowRun(
-                part.windows().sizeS(),
-                Math.max(sinceS, part.windows().fromS()),
-                part.windows().toS());
-        return node.ledger().read(run.window(0), Math.toIntExact(Math.max(0, run.count())), rows, new RowSink() {
+    /** For its windows that can hold a level. They may be any number, where a stretch could leave no checkpoint. */
+    private Stream<LevelQuery.Part> callsFor(LevelQuery.Part part, LevelQuery.Answer answer) {
+        WindowRun all = part.windows();
+        long sinceS = all.sizeS() == span.largestS() ? answer.rowsFromS() : answer.sinceS();
+        long stepS = MOST_WINDOWS_AT_ONCE * all.sizeS();
+        return Stream.iterate(Math.max(sinceS, all.fromS()), fromS -> fromS < all.toS(), fromS -> fromS + stepS)
+                .map(fromS -> new WindowRun(all.sizeS(), fromS, Math.min(all.toS(), fromS + stepS)))
+                .map(run -> new LevelQuery.Part(run, part.asSizeS()));
+    }
+
+    private CompletableFuture<List<WindowRead>> read(LevelQuery.Part part, LevelPlan plan) {
+        WindowRun run = part.windows();
+        return node.ledger().read(run.window(0), (int) run.count(), rows, new RowSink() {
             @Override
             public void add(int window, Bytes block) {
                 steps.add(block, part.asSizeS(), 0, plan::checkpointS);
@@ -192,16 +207,17 @@ final class LevelRead implements AutoCloseable {
     }
 
     private static void requireReady(WindowRead earlier, boolean sealed) {
-        String dependence =
-                "this span's levels depend on the window " + earlier.rows().window();
+        Window window = earlier.rows().window();
+        String dependence = "this span's levels depend on the window ";
         if (earlier.rows().expired()) {
             throw new Problem(
-                    410, dependence + ", which is past its retention; begin at a boundary of the largest windows");
+                    410,
+                    dependence + window + ", which is past its retention; begin at a boundary of the largest windows");
         }
         if (earlier.rows().header() == null || (sealed && !isSealed(earlier))) {
             throw new Problem(
                     503,
-                    dependence + ", which is not " + (sealed ? "sealed" : "final")
+                    dependence + window + ", which is not " + (sealed ? "sealed" : "final")
                             + " yet; if this lasts, status says why");
         }
     }
