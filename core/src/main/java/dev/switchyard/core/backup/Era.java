@@ -107,16 +107,18 @@ public record Era(
 
     /** Without whatever it had sealed after that time. */
     public Era until(long latestS) {
-        return new Era(
-                Math.min(timeS, latestS),
-                routing,
-                committedS,
-                holds,
-                completeFromS,
-                clusterId,
-                foundedS,
-                corrections,
-                relivedFromS);
+        return timeS <= latestS
+                ? this
+                : new Era(
+                        latestS,
+                        routing,
+                        committedS,
+                        holds,
+                        completeFromS,
+                        clusterId,
+                        foundedS,
+                        corrections,
+                        relivedFromS);
     }
 
     public Stream<Head> heads() {

@@ -65,7 +65,9 @@ public final class BucketSet {
     }
 
     public BucketSet intersection(BucketSet other) {
-        return complement().union(other.complement()).complement();
+        BitSet both = (BitSet) bits.clone();
+        both.and(other.bits);
+        return new BucketSet(both);
     }
 
     public BucketSet complement() {
