@@ -93,8 +93,8 @@ MISTAKES = {
     "a ramp step undoes a rollback": [
         ("Rules", STEP_IS_CURRENT,
          f"({STEP_IS_CURRENT} || (step.revision() + 1 == state.config.revision() && state.config.ramp().undone()))"),
-        ("RampRules", "void step(Change.Step change) { Ramp ramp = planned();",
-         "void step(Change.Step change) { Ramp ramp = state.config.ramp();"),
+        ("RampRules", "change.buckets()); return; } Ramp ramp = planned();",
+         "change.buckets()); return; } Ramp ramp = state.config.ramp();"),
     ],
     "a rollback is acknowledged before it is known to be valid": [
         ("Decider", "sent = next;", "sent = next; TOLD.set(ControlState.restore(state.settings, state.snapshot()));"
@@ -287,7 +287,7 @@ MISTAKES = {
         ("UsageTotals", "|| !standing.sealed()", ""),
     ],
     "W3: a refused patch counts as other code": [
-        ("RepairDriver", "new LaterChanges(state, terms).hasMovedOn()", "null"),
+        ("LaterChanges", "rebuilt && (terms.ofBase() || trailHasPatch())", "trailHasPatch()"),
     ],
     "W4: a restated window's backfill goes to its version's present build": [
         ("BackfillStep", "kept.computeIfAbsent(", "head.number() > 0 ? null : kept.computeIfAbsent("),
