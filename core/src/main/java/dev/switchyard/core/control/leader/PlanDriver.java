@@ -114,7 +114,8 @@ final class PlanDriver {
                     .filter(trial -> trial.rows() > 0 || plan.command().allowDiff())
                     .count();
             if (telling == 0 && !plan.command().allowDiff()) {
-                waiting = "no rows are compared yet; the first step needs a shadow window with events";
+                waiting =
+                        "no rows are compared yet; the first step needs a shadow window with events, and a shadow compares no late events";
             } else if (telling < Plan.TRIAL_WINDOWS && trials.size() < QUIET_WINDOWS) {
                 waiting = "%d of %d shadow windows with events are compared".formatted(telling, Plan.TRIAL_WINDOWS);
             }

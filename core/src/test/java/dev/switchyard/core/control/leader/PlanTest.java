@@ -136,7 +136,7 @@ class PlanTest {
         rig.done(PLAN);
         rig.run(600);
         assertThat(rig.ramp().phase()).isEqualTo(Phase.SHADOW);
-        assertThat(rig.ramp().waiting()).contains("no rows are compared yet");
+        assertThat(rig.ramp().waiting()).contains("no rows are compared yet", "late events");
         rig.rows = 1;
         rig.run(10);
         rig.rows = 0;
