@@ -27,7 +27,7 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "audit",
         description = {
-            "Compute a final window again from the retained log, and show what differs.",
+            "Compute a final window again from the log or the archive, and show what differs.",
             "It also shows who computed the window, and when it was amended. The window does not change."
         })
 public final class AuditCommand extends ClusterCommand {

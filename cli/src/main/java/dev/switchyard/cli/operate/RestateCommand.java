@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "restate",
         description = {
-            "Compute sealed windows again from the retained log, and record the differences as adjustments.",
+            "Compute sealed windows again from the log or the archive, and record the differences as adjustments.",
             "Backfilled events are included. The windows do not change. Run again, it adds nothing."
         })
 public final class RestateCommand extends ClusterCommand {

@@ -80,10 +80,6 @@ public final class RestateRoute implements AutoCloseable {
                         .withQuery("from", "to", "tenant", "log_time"),
                 Route.post("/v1/restate/later-backfills", Access.OPERATE, this::handOver)
                         .withQuery("from", "to", "tenant", "with", "log_time"),
-                Route.get(
-                        "/v1/restated-spans",
-                        Access.READ,
-                        request -> node.ledger.adjustments().cut().thenApply(RestateRoute::spans)),
                 new ConfirmLevelsRoute(node.ledger, node.settings()).route(),
                 new InvoiceStandingRoute(node.ledger, node.settings()).route());
     }

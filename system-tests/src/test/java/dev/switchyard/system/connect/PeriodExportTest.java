@@ -89,7 +89,7 @@ class PeriodExportTest {
     private void aReplyThatIsCutOffWouldShowItEvenInHttp10() throws IOException {
         URI node = CLUSTER.endpoints().urls().get(0);
         try (Socket socket = new Socket(node.getHost(), node.getPort())) {
-            String request = "GET /v1/windows/4s/" + large + "/adjusted-rows?tenant=acme HTTP/1.0\r\n"
+            String request = "GET /v1/windows/4s/" + large + "/adjusted-rows?tenant=acme&through=0 HTTP/1.0\r\n"
                     + "Authorization: Bearer " + CLUSTER.endpoints().token() + "\r\n\r\n";
             socket.getOutputStream().write(request.getBytes(ISO_8859_1));
             String[] reply = new String(socket.getInputStream().readAllBytes(), ISO_8859_1).split("\r\n\r\n", 2);

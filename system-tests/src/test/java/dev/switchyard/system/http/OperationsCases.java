@@ -49,6 +49,17 @@ abstract class OperationsCases {
     }
 
     @Test
+    void theCallsOfAnEarlierReleasesExportAreRefusedSinceItsInvoiceCouldBeShort() {
+        String rows = "/v1/windows/2s/" + Caller.now().minusSeconds(600) + "/adjusted-rows?windows=1&tenant=acme";
+
+        for (String path : List.of("/v1/restated-spans", rows)) {
+            Caller.Reply reply = operator.get(path);
+            assertThat(reply.status()).as(path).isEqualTo(400);
+            assertThat(reply.body()).contains("upgrade", "/v1/invoice-standing");
+        }
+    }
+
+    @Test
     void anAmendmentShowsInTheFeedAndInTheWindowsProvenance() {
         Instant time = Caller.now().minusSeconds(2);
         operator.send(event("feed", time, "1"));

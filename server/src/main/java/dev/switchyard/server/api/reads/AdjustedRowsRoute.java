@@ -39,7 +39,18 @@ public final class AdjustedRowsRoute {
     }
 
     public List<Route> routes(RowReads reads) {
-        return List.of(rowsRoute(reads), levelsRoute(reads));
+        return List.of(rowsRoute(reads), levelsRoute(reads), Route.get("/v1/restated-spans", Access.READ, request -> {
+            throw olderExport();
+        }));
+    }
+
+    /**
+     * An export that does not ask for the invoice's standing calls a short invoice whole. That of release 0.4 asks for the
+     * restated spans instead, and that of 0.3 gives no position.
+     */
+    private static Problem olderExport() {
+        return Problem.badRequest("this call is that of an export older than the cluster, which could miss levels and"
+                + " corrections; upgrade the command, or ask /v1/invoice-standing and give its position as 'through'");
     }
 
     private Route rowsRoute(RowReads reads) {
@@ -101,6 +112,9 @@ public final class AdjustedRowsRoute {
     private CompletableFuture<Response> read(Request request, RowReads reads) {
         WindowRun all = windows(request);
         Selection rows = rows(request);
+        if (request.optional("through") == null) {
+            throw olderExport();
+        }
         long mostBytes = request.number("most_bytes", 0, Long.MAX_VALUE, Long.MAX_VALUE);
         long throughPosition = request.number("through", 0, Long.MAX_VALUE, Long.MAX_VALUE);
         WantedLevels levels = request.flag("without_levels") ? null : levels(request, all, 1);
