@@ -70,6 +70,11 @@ took 20 to 410 ms meanwhile. An export of all tenants does wait for it. A cluste
 
 A retired version [still computes the levels that the base lacks](bugs/levels-of-a-retired-owner.md).
 
+## A tenant with too many keys
+
+Live keys have no limit, since they cost only that tenant's reads, and holding its events would hold its stops too. Past 100,000 keys its reads wait among the large ones.
+Each change is a row, so the limit on a tenant's new rows covers a flood of them. `status` named the tenant in a run of each. On busy cores, 150,000 keys read in 4.9 s, and another tenant meanwhile in 0.05 to 0.7 s.
+
 ## Distinct counts in PostgreSQL
 
 Windows' counts do not add up, so the sink copies each sealed window's members, adjustments included, and `period_totals` counts them. Asking the cluster for each month would have been smaller, but the sink

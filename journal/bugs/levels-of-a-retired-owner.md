@@ -13,7 +13,7 @@ A file does not, so there the backfill waits, the invoice is refused, and `statu
 
 **Cost.** The jar stays for good, and such a backfill runs two builds. After a move, a backfill waits even if it would have set no level.
 
-**What is left.** Only an owner's last build is asked, so a level that a patch took from it is not backfilled.
+At first only an owner's last build was asked, which missed [a level that a patch had taken from it](levels-patched-away.md).
 
 **Tests.** `BackfillerTest.aRetiredOwnerComputesJustTheLevelsThatTodaysBaseLacks`, `EndingLevelsTest.aRetiredVersionsBuildIsKeptOnlyIfItDefinesLevels` and `AbsentOwnersTest`.
 Seed 147 met the new wait after a restore, so the simulator's recovery now hands such windows over, as it does those of a failing restater.

@@ -124,7 +124,9 @@ public final class RelivedControl {
         List<Era> eras = point.start().history().eras();
         Map<String, Build> kept = new TreeMap<>();
         for (JobVersion version : point.jobs().versions()) {
-            kept.computeIfAbsent(Build.lastId(version.name()), old::get);
+            old.keySet().stream()
+                    .filter(id -> id.startsWith(Build.lastId(version.name())))
+                    .forEach(id -> kept.computeIfAbsent(id, old::get));
         }
         Set<String> earlier = new HashSet<>();
         for (Era era : eras) {

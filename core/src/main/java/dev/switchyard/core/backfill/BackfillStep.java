@@ -16,9 +16,11 @@ import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.DefinedLevels;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
@@ -77,6 +79,9 @@ public final class BackfillStep {
     /** By build, the head that stands for all of that build's, so that it runs once. */
     private final Map<String, Head> kept = new HashMap<>();
 
+    private final Map<String, Map<String, List<String>>> leftByOwner = new HashMap<>();
+    private final DefinedLevels defined;
+
     private final long newestEpoch;
     private final List<Mismatch> mismatches = new ArrayList<>();
 
@@ -99,6 +104,7 @@ public final class BackfillStep {
 
         this.settings = settings;
         this.blocks = blocks;
+        defined = new DefinedLevels(routing, settings);
         newestEpoch = routing.newestNumber();
         touched = touched(computed, standing.heads());
         this.routing = neededOf(routing, touched.keySet());
@@ -176,15 +182,35 @@ public final class BackfillStep {
                 && guard.candidate().equals(biller.version)
                 && biller.version.equals(owner)
                 && deployed.contains(guard.base());
-        // The rest stays with the base, since the owner may have been retired for billing it wrongly.
-        List<String> left = AbsentOwners.levelsLeftTo(owner, all, deployed);
-        Predicate<RowReader> isLeft = row -> !left.isEmpty() && left.contains(row.meter());
-        bill(new Billing(window, tenants, biller, guarded ? guard : null, isLeft.negate()));
-        if (!left.isEmpty()) {
-            Head last = Head.ofAbsent(owner, Target.of(Window.containing(settings.largestS(), window.startS())));
-            kept.putIfAbsent(last.build(), last);
-            bill(new Billing(window, tenants, new Part(owner, owner, kept.get(last.build())), null, isLeft));
-        }
+        // The rest stays with the biller, since the old build may have been put away for billing it wrongly.
+        Map<String, List<String>> left = levelsLeft(window, owner, guarded ? guard : null, all, deployed);
+        List<String> allLeft = left.values().stream().flatMap(List::stream).toList();
+        bill(new Billing(
+                window,
+                tenants,
+                biller,
+                guarded ? guard : null,
+                row -> allLeft.isEmpty() || !allLeft.contains(row.meter())));
+        left.forEach((id, meters) -> {
+            Head head = kept.computeIfAbsent(
+                    id,
+                    first -> Head.ofAbsent(
+                            owner, id, Target.of(Window.containing(settings.largestS(), window.startS()))));
+            bill(new Billing(window, tenants, new Part(owner, owner, head), null, row -> meters.contains(row.meter())));
+        });
+    }
+
+    /** By kept build. One that was replaced may fail, so it is asked only where its levels run, and no guard forbids them. */
+    private Map<String, List<String>> levelsLeft(
+            Window window, String owner, @Nullable GuardTerms guard, Routing all, Set<String> deployed) {
+        Map<String, List<String>> left = new TreeMap<>(
+                leftByOwner.computeIfAbsent(owner, first -> AbsentOwners.levelsLeftTo(owner, all, deployed)));
+        left.replaceAll((id, meters) -> meters.stream()
+                .filter(meter -> id.equals(Build.lastId(owner)) || defined.include(meter, window, owner))
+                .filter(meter -> guard == null || guard.expectDiff().contains(meter))
+                .toList());
+        left.values().removeIf(List::isEmpty);
+        return left;
     }
 
     private void bill(Billing billing) {

@@ -1,5 +1,6 @@
 package dev.switchyard.core.control;
 
+import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
 import java.util.List;
@@ -32,16 +33,19 @@ public final class EndingLevels {
     }
 
     /** Why the version cannot take a build that defines only these; null if it can. No guard would see the others end. */
-    static @Nullable String objectionToPatch(Routing routing, String version, List<String> meters) {
+    static @Nullable String objectionToPatch(ControlState state, String version, List<String> meters) {
+        Routing routing = state.timeline.routing();
         List<String> ending = routing.levelsOf(version).stream()
                 .filter(meter -> !meters.contains(meter))
                 .toList();
         boolean inUse = routing.newest().owners().containsKey(version)
-                || routing.newest().shadows().containsKey(version);
+                || routing.newest().shadows().containsKey(version)
+                || routing.busyUntilS(Lane.owner(version), state.timeS(), state.settings) >= state.timeS();
         return ending.isEmpty() || !inUse
                 ? null
                 : "it does not define " + String.join(" or ", ending)
-                        + ", so every running level of that would end; if that is meant, roll back, or deploy it under a new name and ramp to that";
+                        + ", so every running level of that would end; if that is meant, deploy it under a new name and ramp to that,"
+                        + " or run `rollback --recompute`, or roll back and wait until its windows have sealed";
     }
 
     /**

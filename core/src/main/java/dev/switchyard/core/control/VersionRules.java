@@ -94,14 +94,16 @@ final class VersionRules {
         }
         state.config = state.config.withVersion(new JobVersion(name, build, Stage.DEPLOYED, null));
         state.setUnfenced(name, true);
-        noteLevels(fromNow(
-                name,
-                build,
-                state.timeline
-                        .routing()
-                        .newestLevelsOf(like)
-                        .map(LevelMeters::sources)
-                        .orElse(List.of())));
+        noteLevels(
+                version.build(),
+                fromNow(
+                        name,
+                        build,
+                        state.timeline
+                                .routing()
+                                .newestLevelsOf(like)
+                                .map(LevelMeters::sources)
+                                .orElse(List.of())));
         state.note(actor, "patch", name + " to " + describe(build) + ", like " + like, null);
         new RampRules(state, actor).rebuilt(name);
         return build;
@@ -113,9 +115,14 @@ final class VersionRules {
                 version, build.id(), state.timeline.routing().neverOpened() ? 0 : state.timeS(), sources);
     }
 
-    private void noteLevels(LevelMeters levels) {
+    private void noteLevels(Build before, LevelMeters levels) {
         String version = levels.version();
-        state.timeline.routing().levelsOf(version).stream()
+        Routing routing = state.timeline.routing();
+        routing.newestLevelsOf(version)
+                .filter(old -> !levels.meters().containsAll(old.meters())
+                        && routing.levelsOfOwners().contains(old))
+                .ifPresent(old -> state.config = state.config.withKept(Build.replacedId(old.build()), before));
+        routing.levelsOf(version).stream()
                 .filter(meter -> !levels.meters().contains(meter))
                 .forEach(meter -> state.note(
                         actor,
@@ -148,11 +155,11 @@ final class VersionRules {
         String error = loaded.error() != null
                 ? loaded.error()
                 : EndingLevels.objectionToSources(routing, state.config, levels)
-                        .orElse(EndingLevels.objectionToPatch(routing, version.name(), levels.meters()));
+                        .orElse(EndingLevels.objectionToPatch(state, version.name(), levels.meters()));
         if (error == null) {
             state.config = state.config.withVersion(new JobVersion(version.name(), build, Stage.DEPLOYED, null));
             state.setUnfenced(version.name(), !first);
-            noteLevels(levels);
+            noteLevels(version.build(), levels);
             state.note(actor, "build_ready", version.name() + " runs build " + build.id(), null);
             new RampRules(state, actor).rebuilt(version.name());
         } else {

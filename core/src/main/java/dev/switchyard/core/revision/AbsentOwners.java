@@ -1,35 +1,61 @@
 package dev.switchyard.core.revision;
 
+import dev.switchyard.core.timeline.DefinedLevels;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * Owners that no longer run, and define a level that their stand-in lacks. It still runs in their windows, so a backfill
- * must start and stop it. Each is given as a head that no ledger stores, from its first window to its last.
+ * Owners' builds that were retired or replaced, and define a level that their stand-in lacks. It still runs in their windows,
+ * so a backfill must start and stop it. Each is given as a head that no ledger stores, from its owner's first window to its last.
  */
 public final class AbsentOwners {
     private AbsentOwners() {}
 
-    /** The levels that only the owner's own build can compute; none unless it is retired. */
-    public static List<String> levelsLeftTo(String owner, Routing all, Set<String> deployed) {
-        return deployed.contains(owner)
-                ? List.of()
-                : all.levelsOf(owner).stream()
-                        .filter(meter ->
-                                !all.levelsOf(Recompute.baseOf(all, deployed)).contains(meter))
-                        .toList();
+    /** The owner's levels that only a build which no longer runs can compute, by the id under which that is kept. */
+    public static Map<String, List<String>> levelsLeftTo(String owner, Routing all, Set<String> deployed) {
+        Set<String> taken =
+                new HashSet<>(all.levelsOf(deployed.contains(owner) ? owner : Recompute.baseOf(all, deployed)));
+        List<LevelMeters> builds = buildsOf(owner, all);
+        Map<String, List<String>> left = new TreeMap<>();
+        for (int i = builds.size() - 1; i >= 0; i--) {
+            String id = i == builds.size() - 1
+                    ? Build.lastId(owner)
+                    : Build.replacedId(builds.get(i).build());
+            for (String meter : builds.get(i).meters()) {
+                if (taken.add(meter)) {
+                    left.computeIfAbsent(id, first -> new ArrayList<>()).add(meter);
+                }
+            }
+        }
+        return left;
     }
 
-    /** Control has kept their builds. */
+    /** Control has kept these builds. */
     public static Stream<Head> retired(Routing all, Set<String> deployed, Settings settings) {
         return withLevels(all, 0, Long.MAX_VALUE, settings)
-                .filter(head -> !levelsLeftTo(head.version(), all, deployed).isEmpty());
+                .flatMap(owner -> levelsLeftTo(owner.version(), all, deployed).keySet().stream()
+                        .map(id -> Head.ofAbsent(owner.version(), id, spanOfKept(id, owner, all, settings))))
+                .filter(head -> head.fromS() < head.untilS());
+    }
+
+    /** A replaced build's version may own windows again, and without end. */
+    private static Target spanOfKept(String id, Head owner, Routing all, Settings settings) {
+        long replacedByS = all.newestLevelsOf(owner.version()).orElseThrow().fromS();
+        long untilS = Math.min(
+                owner.untilS(),
+                Window.containing(settings.largestS(), replacedByS).endS());
+        return id.equals(owner.build()) ? owner.target() : new Target(owner.fromS(), untilS, null);
     }
 
     /** Those of an earlier cluster, which ran between the two times. No node has their builds, so their backfills wait. */
@@ -39,10 +65,35 @@ public final class AbsentOwners {
                         Window.containing(settings.smallestS(), fromS).startS(),
                         Window.containing(settings.smallestS(), untilS).startS(),
                         settings)
-                .filter(head -> own.epochs().isEmpty()
-                        || own.at(firstOwnedS(head, old)).owners().keySet().stream()
-                                .noneMatch(owner -> own.levelsOf(owner).containsAll(old.levelsOf(head.version()))))
+                .filter(head -> own.epochs().isEmpty() || !hasStandIn(head, old, own, settings))
                 .map(Head::afterRestore);
+    }
+
+    private static boolean hasStandIn(Head head, Routing old, Routing own, Settings settings) {
+        Window first = Window.containing(settings.smallestS(), firstOwnedS(head, old));
+        return own.at(first.startS()).owners().keySet().stream()
+                .anyMatch(owner -> buildsOf(head.version(), old).stream()
+                        .allMatch(build -> standsIn(owner, build, first, own, settings)));
+    }
+
+    /** An archive brings the very build back. Otherwise the owner must have its levels now, or have had them in that window. */
+    private static boolean standsIn(String owner, LevelMeters old, Window window, Routing own, Settings settings) {
+        DefinedLevels defined = new DefinedLevels(own, settings);
+        return buildsOf(owner, own).stream()
+                        .anyMatch(build -> build.build().equals(old.build())
+                                && build.sources().equals(old.sources())
+                                && build.fromS() <= old.fromS())
+                || old.meters().stream()
+                        .allMatch(
+                                meter -> own.levelsOf(owner).contains(meter) || defined.include(meter, window, owner));
+    }
+
+    /** Those that may have billed, and at the end its newest. */
+    private static List<LevelMeters> buildsOf(String owner, Routing all) {
+        return Stream.concat(all.levelsOfOwners().stream(), all.newestLevelsOf(owner).stream())
+                .filter(build -> build.version().equals(owner))
+                .distinct()
+                .toList();
     }
 
     private static long firstOwnedS(Head head, Routing all) {
@@ -58,7 +109,7 @@ public final class AbsentOwners {
                 .flatMap(epoch -> Stream.ofNullable(epoch.levels()))
                 .map(LevelMeters::version)
                 .distinct()
-                .map(owner -> Head.ofAbsent(owner, spanOf(owner, all, fromS, untilS, settings)))
+                .map(owner -> Head.ofAbsent(owner, Build.lastId(owner), spanOf(owner, all, fromS, untilS, settings)))
                 .filter(head -> head.fromS() < head.untilS());
     }
 

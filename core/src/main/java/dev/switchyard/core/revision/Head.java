@@ -32,8 +32,8 @@ public record Head(
     }
 
     /** See {@link AbsentOwners}. */
-    public static Head ofAbsent(String owner, Target target) {
-        return new Head(0, target.fromS(), target.untilS(), owner, Build.lastId(owner), null, true);
+    public static Head ofAbsent(String owner, String keptId, Target target) {
+        return new Head(0, target.fromS(), target.untilS(), owner, keptId, null, true);
     }
 
     /** @param heads oldest first */

@@ -40,6 +40,11 @@ public record Build(String id, @Nullable String jarSha256, Map<String, String> s
         return version + "+last";
     }
 
+    /** Stands for an owner's build whose successor lacks one of its levels. Control keeps that too. */
+    public static String replacedId(String id) {
+        return lastId(versionOf(id)) + BEFORE_REVISION + revision(id);
+    }
+
     /** Whether it is the stock job with no setting, which reads only each event's series, time and amount. */
     public boolean readsNumbersOnly() {
         return jarSha256 == null && settings.isEmpty();

@@ -148,6 +148,25 @@ class BackfillerTest implements Backfiller.Host {
     }
 
     @Test
+    void aLevelThatAPatchTookFromItsOwnerIsBackfilledInTheWindowsBeforeThat() {
+        meterCount = 3;
+        LevelSource droppedLater = new LevelSource(meter(0), "m", "id, value");
+        LevelSource droppedBefore = new LevelSource(meter(1), "m", "id, value");
+        timeline = timeline.withLevels(
+                        new LevelMeters("v1", "v1-b0", 0, List.of(droppedLater, droppedBefore)), SETTINGS)
+                .withLevels(new LevelMeters("v1", "v1-b1", 1, List.of(droppedLater)), SETTINGS)
+                .withEpoch(Map.of("v2", BucketSet.ALL), Map.of(), SETTINGS)
+                .withLevels(new LevelMeters("v1", "v1-b2", NOW_S, List.of()), SETTINGS);
+        deployed = Set.of("v2");
+        backfill(List.of("acme"));
+        runUntil(this::isDone);
+
+        assertThat(adjustments())
+                .extracting(each -> each.meter().charAt(0) + " " + each.version())
+                .containsExactlyInAnyOrder("0 v1", "1 v2", "2 v2");
+    }
+
+    @Test
     void aReplayCountsJustTheEventsOfAnEntryThatAreRecorded() {
         backfill(200);
         runUntil(() -> book.adjustments().cursor(0).events() > 0);

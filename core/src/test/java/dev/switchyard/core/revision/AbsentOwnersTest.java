@@ -6,6 +6,7 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.job.LevelSource;
 import dev.switchyard.protocol.Settings;
 import java.util.List;
@@ -37,6 +38,45 @@ class AbsentOwnersTest {
         assertThat(waitingIn(foundedWith().routing())).containsExactly(OF_V1, new Target(3600, 18_000, null));
         assertThat(waitingIn(foundedWith("cpu", "vcpus").routing())).isEmpty();
         assertThat(waitingIn(renamed)).as("an archive brings the owners back").isEmpty();
+    }
+
+    @Test
+    void aRetiredOwnersSpanBeginsWithTheHourInWhichItTookOver() {
+        assertThat(AbsentOwners.retired(rolledBack().routing(), Set.of("v1"), SETTINGS)
+                        .map(Head::target))
+                .containsExactly(new Target(3600, 10_800, null));
+    }
+
+    @Test
+    void restoredWindowsAlsoWaitForALevelThatTheirOwnerHasSinceLost() {
+        Routing patched = rolledBack()
+                .withTick(15_000)
+                .withLevels(new LevelMeters("v2", "v2-b2", 15_000, List.of()), SETTINGS)
+                .routing();
+
+        assertThat(AbsentOwners.leftBehind(
+                                patched, 0, 18_007, foundedWith("cpu").routing(), SETTINGS)
+                        .map(Head::target))
+                .containsExactly(new Target(3600, 10_800, null));
+        assertThat(AbsentOwners.leftBehind(patched, 0, 18_007, patched, SETTINGS))
+                .as("an archive brings the replaced build back")
+                .isEmpty();
+    }
+
+    @Test
+    void aReplacedBuildIsNeededToTheEndOfThatHourThoughItsVersionGoesOn() {
+        Routing patched = foundedWith("cpu")
+                .withTick(4000)
+                .withLevels(new LevelMeters("v1", "v1-b1", 4000, List.of()), SETTINGS)
+                .routing();
+
+        assertThat(AbsentOwners.retired(patched, Set.of("v1"), SETTINGS))
+                .containsExactly(Head.ofAbsent("v1", Build.replacedId("v1-b0"), OF_V1));
+    }
+
+    private Timeline rolledBack() {
+        return new Timeline(List.of(new Timeline.Run(9000, 9000)), renamed)
+                .withEpoch(Map.of("v1", BucketSet.ALL), Map.of(), SETTINGS);
     }
 
     private List<Target> waitingIn(Routing own) {

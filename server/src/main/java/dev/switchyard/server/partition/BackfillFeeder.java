@@ -187,7 +187,7 @@ final class BackfillFeeder implements Backfiller.Host {
                 ? "in windows that release 0.3 may have restated with %s, which it did not record (name the version for each part of the span"
                         .formatted(restated.version())
                 : restated.namesAbsentOwner()
-                        ? "with the last build of %s, which owned its window and defines levels that the base does not (name a version that defines them"
+                        ? "with a former build of %s, which owned its window and defines levels that its successor does not (name a version that defines them"
                                 .formatted(restated.version())
                         : "with build %s, which restated its window (name another".formatted(restated.build());
         String task = "%s %s with: switchyard restate %s --with VERSION --later-backfills)"

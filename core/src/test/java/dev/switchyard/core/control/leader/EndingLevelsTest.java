@@ -4,12 +4,15 @@ import static java.time.temporal.ChronoUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.revision.AbsentOwners;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.job.LevelSource;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class EndingLevelsTest {
@@ -76,6 +79,35 @@ class EndingLevelsTest {
         rig.worker = (node, withoutLevels) -> withoutLevels;
         assertThat(rig.refused(new Command.Patch("v2", null, Map.of("scale", "2"), null)))
                 .contains("does not define vcpus");
+    }
+
+    @Test
+    void alsoAfterARollbackUntilItsWindowsHaveSealedAndThenTheOldBuildIsKeptForBackfills() {
+        Build withLevels = rig.state.config().builds().get("v2");
+        Command patch = new Command.Patch("v2", null, Map.of("scale", "2"), null);
+        rig.run(70);
+        rig.done(new Command.Rollback());
+        rig.worker = (node, withoutLevels) -> withoutLevels;
+        assertThat(rig.refused(patch)).contains("does not define vcpus", "sealed");
+
+        rig.run(120);
+        rig.done(patch);
+        assertThat(buildsForBackfills()).containsExactly(withLevels);
+    }
+
+    @Test
+    void soIsOneThatARecomputeReplaces() {
+        rig.done(new Command.Patch("v2", null, Map.of("scale", "2"), null));
+        Build withLevels = rig.state.config().builds().get("v2");
+        rig.run(120);
+        rig.done(new Command.Rollback(true));
+
+        assertThat(buildsForBackfills()).containsExactly(withLevels);
+    }
+
+    private Stream<Build> buildsForBackfills() {
+        return AbsentOwners.retired(rig.state.timeline().routing(), Set.of("v1", "v2"), rig.charter.settings())
+                .map(head -> rig.state.config().keptBuilds().get(head.build()));
     }
 
     @Test

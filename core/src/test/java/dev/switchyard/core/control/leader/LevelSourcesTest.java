@@ -47,6 +47,7 @@ class LevelSourcesTest {
         newBuildsHave(BY_NAME);
         assertThat(rig.refused(PATCH_V2)).contains(WAY_ON);
 
+        rig.run(120);
         newBuildsHave();
         rig.done(PATCH_V2);
         newBuildsHave(BY_NAME);
