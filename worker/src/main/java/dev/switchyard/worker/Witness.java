@@ -17,7 +17,11 @@ final class Witness {
     /** While checks take under a thousandth of the time, every second event gets one. */
     private static final int TIME_PER_CHECKING = 1000;
 
-    private static final long MOST_CREDIT_NANOS = 1_000_000_000;
+    /** The first checks load classes and are interpreted, so they have more credit. */
+    private static final int SLOW_CHECKS = 1000;
+
+    private static final long FIRST_CREDIT_NANOS = 1_000_000_000;
+    private static final long MOST_CREDIT_NANOS = 50_000_000;
     private static final long MOST_DEBT_NANOS = 1_000_000;
     /** Twice the mean number of events between checks, once there is no credit. */
     private static final int MOST_UNCHECKED = 2048;
@@ -27,7 +31,8 @@ final class Witness {
     private final RandomGenerator random;
     private final LongSupplier nanos;
     private final Lock inUse = new ReentrantLock();
-    private long creditNanos = MOST_CREDIT_NANOS;
+    private long checks;
+    private long creditNanos = FIRST_CREDIT_NANOS;
     private long creditedAtNanos;
 
     Witness(Job own, Consumer<IllegalStateException> onDifference, RandomGenerator random, LongSupplier nanos) {
@@ -75,9 +80,9 @@ final class Witness {
         }
         long earnedNanos = (beganAtNanos - creditedAtNanos) / TIME_PER_CHECKING;
         creditedAtNanos = nanos.getAsLong();
+        long mostNanos = ++checks < SLOW_CHECKS ? FIRST_CREDIT_NANOS : MOST_CREDIT_NANOS;
         creditNanos = Math.max(
-                -MOST_DEBT_NANOS,
-                Math.min(MOST_CREDIT_NANOS, creditNanos + earnedNanos) - (creditedAtNanos - beganAtNanos));
+                -MOST_DEBT_NANOS, Math.min(mostNanos, creditNanos + earnedNanos) - (creditedAtNanos - beganAtNanos));
         return creditNanos > 0 ? 0 : random.nextInt(MOST_UNCHECKED);
     }
 

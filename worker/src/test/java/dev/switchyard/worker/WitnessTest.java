@@ -145,6 +145,21 @@ class WitnessTest {
         assertThat(again.get() / 2).isBetween(EVENTS * 45L / 100, EVENTS * 55L / 100);
     }
 
+    @Test
+    void aBusyJobsFirstChecksTakeUnderATenthOfASecondAndASlowOneDoesNotEndThem() {
+        long loadingNanos = 500_000_000;
+        AtomicLong nanos = new AtomicLong();
+        Job own = (event, meters) -> nanos.addAndGet(nanos.get() == 0 ? loadingNanos : 5_000);
+        Job job = new Witness(own, reported::add, new SplittableRandom(1), nanos::get).watching((event, meters) -> {});
+        Event event = TestEvent.of("acme", "calls", 1);
+
+        for (int i = 0; i < EVENTS; i++) {
+            job.process(event, REFUSES_EMPTY_NAMES);
+        }
+
+        assertThat(nanos.get() - loadingNanos).isBetween(10_000_000L, 100_000_000L);
+    }
+
     private void run(String mode) throws IOException {
         Path jar = Files.write(folder.resolve("job.jar"), JobPacker.pack(Varied.class));
         Job job = new JobLoader(jar.toString(), Map.of("mode", mode), reported::add).create();
