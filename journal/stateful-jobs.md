@@ -13,7 +13,7 @@ The manual forbade state and `JobTester` catches it, but nobody has to run that.
 The witness need not be fresh. It only needs another history. A job that looks up an earlier event is caught when the sample has the later one alone, and one that removes or counts is caught by the second call.
 Checking every event of a quiet job, which was the first idea, would have given both the same history.
 
-**How many.** A fixed share would miss 60 machines, or cost too much at a million events a second. So half are checked while that takes under a thousandth of the time, and otherwise about one in a thousand.
+**How many.** A fixed share would miss 60 machines, or cost too much at a million events a second. So half are checked while that takes under a thousandth of the time, and otherwise about one in a thousand. A burst has [50 ms of credit](workers-and-flags.md#the-workers).
 
 **What follows.** An ordinary failure is tried again, and the second try would pass. So a difference takes the path of a [late addition](hostile-jobs.md): the build is stuck for good, a patch recomputes, and what it sealed is incomplete until restated.
 

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  */
 public class WorkerCost {
     static final long NOW_S = 1_800_000_000;
-    static final int COLD_S = 15, SECONDS = 30, ENTRIES_PER_S = 40;
+    static final int COLD_S = 15, SECONDS = 30, ENTRIES_PER_S = Integer.getInteger("entries", 40);
     static final int GATHERED_BYTES = Integer.getInteger("gather", 2 << 20);
     /** Seconds of the log that are due at once, as in a new leader's replay. */
     static final int BACKLOG_S = Integer.getInteger("backlog", 0);
@@ -58,7 +58,7 @@ public class WorkerCost {
 
     public static void main(String[] args) throws Exception {
         boolean small = args[0].equals("small");
-        int rate = small ? 66_000 : args[0].equals("chaos") ? 44_000 : 200_000;
+        int rate = small ? 66_000 : args[0].equals("chaos") ? 44_000 : Integer.getInteger("rate", 200_000);
         List<LogEntry> log = log(rate, small ? 530_000 : 53_000, small ? 25 : 2);
         List<Thread> cases = new ArrayList<>();
         for (String job : args[1].split(",")) {
