@@ -366,10 +366,13 @@ MISTAKES = {
         ("Undefined", "speaker.meters().contains(meter)", "true"),
     ],
     "levels: a recompute leaves them defined as they were": [
-        ("OwnersLevels", "recompute(window, order, epoch.number(), defined);", ""),
+        ("DefinedLevels", "recompute(window, order, epoch.number(), defined);", ""),
     ],
     "levels: a restatement leaves them defined as they were": [
         ("LevelFold", "restatersToo || !each.restates()", "!each.restates()"),
+    ],
+    "levels: one that is in doubt passes for complete": [
+        ("InvoiceStanding", "Stream.concat(flaws.stream(), Stream.ofNullable(doubt)).toList()", "flaws"),
     ],
     "levels: an incomplete window lacks the changes that the backup had": [
         ("LevelHistory", "run.sizeS() > settings.smallestS() ? eras.size() : 0", "0"),
