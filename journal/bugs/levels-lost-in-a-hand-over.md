@@ -14,4 +14,4 @@ Both refusals ask `LevelHistory.lackedBy`, which goes by the same speakers as a 
 
 **Not chosen.** `--end-levels` for a hand-over. It would end nothing, and only drop the stops. A span whose owners had different levels needs a version with all of them.
 
-**Tests.** `RestatedLevelsTest`, each of whose cases failed before. The simulator's operator now hands over to any version, and its check allows no backfill to lose a level.
+**Tests.** `RestatedLevelsTest`, each of whose cases failed before. The simulator's operator now hands over to any version, and meets the refusal in 15 of 300 seeds. None of those has been seen to fail without it, so only the test guards it.
