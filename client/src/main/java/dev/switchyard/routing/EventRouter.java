@@ -47,7 +47,7 @@ public final class EventRouter implements AutoCloseable {
 
     private BooleanSupplier senderWaits = () -> false;
     private BooleanSupplier cutOff = () -> false;
-    private final RoundBeat beat = new RoundBeat(Runtime.getRuntime().availableProcessors());
+    private final RoundBeat beat = new RoundBeat(Runtime.getRuntime().availableProcessors(), Tempo.LEAST_MS);
     /** Whether a round is set for the next beat. There is one for as long as any event is held. */
     private boolean beating;
 
@@ -185,7 +185,7 @@ public final class EventRouter implements AutoCloseable {
         for (int share = 0; share < split.shares(); share++) {
             queues.get(split.partition(share)).intake.add(split, share, nowMs);
         }
-        if (beat.arrived(wasIdle)) {
+        if (beat.arrived(split.endSlot(split.shares() - 1), wasIdle, nowMs)) {
             loop.execute(TaskLoop.guarded(this::round));
         }
         if (!beating) {

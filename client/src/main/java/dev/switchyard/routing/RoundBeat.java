@@ -8,24 +8,32 @@ package dev.switchyard.routing;
  * answers: the senders are few, or wait for those answers. A round then leaves as soon as they are all back.
  */
 final class RoundBeat {
-    /** Each divides the longest, so that routers of different periods still meet. */
-    private static final long[] PERIODS_MS = {10, 25, 50, 100};
+    /** For few cores or many nodes. It may double twice, so routers of different periods still meet. */
+    private static final long SLOW_MS = 25;
+
+    private static final long SLOWEST_MS = 100;
+    /** Fewer than the smallest {@link Grid} makes. */
+    private static final int MOST_CALLS_ON_THE_USUAL_BEAT = 10;
     /** A leader with a long period of its own cuts at its multiples. This is for the way there, and its judging. */
     private static final long LEAD_MS = 10;
 
     private static final int RUNS_PER_MS = 10;
     private static final int CALM_ROUNDS = 8;
 
-    private final int quickest;
-    private long periodMs;
+    private final Tempo tempo = new Tempo();
+    private final long leastMs;
+    private long affordableMs;
     private int arrivals;
     private int expected;
     private int calmRounds = CALM_ROUNDS;
 
-    /** With few cores, the quickest beat would take too much of them. */
-    RoundBeat(int cores) {
-        quickest = cores < 4 ? 1 : 0;
-        periodMs = PERIODS_MS[quickest];
+    /** With few cores, a quick beat would take too much of them. */
+    RoundBeat(int cores, long leastLingerMs) {
+        if (cores < 4 || leastLingerMs >= SLOW_MS) {
+            leastMs = SLOW_MS;
+        } else {
+            leastMs = cores < 6 || leastLingerMs > Tempo.QUICK_MS ? Tempo.USUAL_MS : Tempo.QUICK_MS;
+        }
     }
 
     /**
@@ -33,7 +41,8 @@ final class RoundBeat {
      *
      * @param wasIdle whether all earlier events have their answers
      */
-    boolean arrived(boolean wasIdle) {
+    boolean arrived(int events, boolean wasIdle, long nowMs) {
+        tempo.count(events, nowMs);
         if (arrivals++ == 0 && !wasIdle) {
             calmRounds = 0;
         }
@@ -51,20 +60,20 @@ final class RoundBeat {
 
     /** The period grows with a round's cost, so that neither many nodes nor many logs make over 1,000 requests a second. */
     void called(int nodes, int runs) {
-        periodMs = Math.max(PERIODS_MS[quickest], periodMs(nodes, runs));
+        affordableMs = periodMs(nodes, runs);
     }
 
     static long periodMs(int nodes, int runs) {
-        int choice = 0;
-        while (choice + 1 < PERIODS_MS.length && PERIODS_MS[choice] < nodes + runs / RUNS_PER_MS) {
-            choice++;
+        int calls = nodes + runs / RUNS_PER_MS;
+        if (calls <= MOST_CALLS_ON_THE_USUAL_BEAT) {
+            return calls <= Tempo.QUICK_MS ? Tempo.QUICK_MS : Tempo.USUAL_MS;
         }
-        return PERIODS_MS[choice];
+        return calls <= SLOW_MS ? SLOW_MS : calls <= 2 * SLOW_MS ? 2 * SLOW_MS : SLOWEST_MS;
     }
 
     /** The first beat after this time. */
     long nextMs(long wallMs) {
-        return nextMs(wallMs, periodMs);
+        return nextMs(wallMs, Math.max(tempo.periodMs(), Math.max(leastMs, affordableMs)));
     }
 
     static long nextMs(long wallMs, long periodMs) {

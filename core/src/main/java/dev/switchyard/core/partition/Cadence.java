@@ -8,8 +8,8 @@ package dev.switchyard.core.partition;
  *     file system's commits, and a request that spans them waits for one beat and not for the latest of several.
  */
 public record Cadence(long periodMs, long phaseMs) {
-    /** The period of the quickest routers. */
-    public static final long ROUND_MS = 10;
+    /** The routers' usual period. Busy ones are quicker. */
+    public static final long ROUND_MS = 12;
 
     public static Cadence of(long periodMs) {
         return new Cadence(periodMs, 0);

@@ -10,11 +10,11 @@ final class RoundWatch {
     /** So that a router which is late now and then does not hold up the next round. */
     private static final int SPARE_ENTRIES = 3;
 
-    /** A run that comes this long after a round's first is taken to be of the next. */
-    private static final long LONGEST_ROUND_MS = Cadence.ROUND_MS * 7 / 10;
+    /** A run that comes this much of a period after a round's first is taken to be of the next. */
+    private static final int LONGEST_ROUND_PERCENT = 70;
 
-    /** Routers' timers differ by about a millisecond. After this much silence, those that are missing had nothing to send. */
-    private static final long SILENCE_MS = 2;
+    /** Routers' timers differ. After this much of a period in silence, those that are missing had nothing to send. */
+    private static final int SILENCE_PERCENT = 20;
 
     private record Round(long beganMs, int runs) {
         static final Round NONE = new Round(Long.MIN_VALUE / 2, 0);
@@ -23,14 +23,15 @@ final class RoundWatch {
             return new Round(beganMs, runs + more);
         }
 
-        boolean reaches(long atMs) {
-            return atMs - beganMs < LONGEST_ROUND_MS;
+        boolean reaches(long atMs, long periodMs) {
+            return atMs - beganMs < periodMs * LONGEST_ROUND_PERCENT / 100;
         }
     }
 
     private Round round = Round.NONE;
     private Round last = Round.NONE;
     private int expectedRuns;
+    private long lastPeriodMs = Cadence.ROUND_MS;
 
     private boolean gathering;
     private long gatheringSinceMs;
@@ -41,7 +42,7 @@ final class RoundWatch {
 
     void arrived(long nowMs, boolean duringEntry) {
         boolean allWereAnswered = !gathering && !duringEntry;
-        if (allWereAnswered || !round.reaches(nowMs)) {
+        if (allWereAnswered || !round.reaches(nowMs, lastPeriodMs)) {
             expectedRuns = Math.max(round.runs, last.runs);
             last = round;
             round = new Round(nowMs, 0);
@@ -56,7 +57,8 @@ final class RoundWatch {
     }
 
     long dueMs(long periodMs) {
-        long wholeMs = isShort() ? Math.min(arrivedMs + SILENCE_MS, gatheringSinceMs + periodMs / 2) : Long.MIN_VALUE;
+        long silentMs = arrivedMs + periodMs * SILENCE_PERCENT / 100;
+        long wholeMs = isShort() ? Math.min(silentMs, gatheringSinceMs + periodMs / 2) : Long.MIN_VALUE;
         return Math.max(wholeMs, spentUntilMs - SPARE_ENTRIES * periodMs);
     }
 
@@ -65,11 +67,12 @@ final class RoundWatch {
         if (overlapped) {
             spentUntilMs = Math.max(spentUntilMs, nowMs) + periodMs;
         }
-        if (isShort() && last.reaches(round.beganMs)) {
+        if (isShort() && last.reaches(round.beganMs, periodMs)) {
             // It was only the end of the last round, which left too early.
             round = last.with(round.runs);
             last = Round.NONE;
         }
+        lastPeriodMs = periodMs;
         gathering = false;
         overlapped = false;
     }

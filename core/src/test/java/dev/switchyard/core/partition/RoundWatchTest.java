@@ -12,30 +12,36 @@ class RoundWatchTest {
 
     @Test
     void anEntryLeavesWithTheLastRouterOfEachRound() {
-        assertThat(entries(ms -> ms % 10 == 4 ? 2 : ms % 10 == 6 ? 1 : 0))
+        assertThat(entries(10, ms -> ms % 10 == 4 ? 2 : ms % 10 == 6 ? 1 : 0))
                 .hasSize(100)
                 .allMatch(ms -> ms % 10 == 6);
     }
 
     @Test
     void aRouterThatStaysAwayIsBrieflyWaitedForTwice() {
-        assertThat(entries(ms -> ms % 10 != 0 ? 0 : ms < 1_500 ? 3 : 2)).containsSequence(1_490, 1_502, 1_512, 1_520);
+        assertThat(entries(10, ms -> ms % 10 != 0 ? 0 : ms < 1_500 ? 3 : 2))
+                .containsSequence(1_490, 1_502, 1_512, 1_520);
+    }
+
+    @Test
+    void onAQuickBeatThatRouterIsWaitedForHalfAsLong() {
+        assertThat(entries(6, ms -> ms % 6 != 0 ? 0 : ms < 1_500 ? 3 : 2)).containsSequence(1_494, 1_501, 1_507, 1_512);
     }
 
     @Test
     void aStreamGetsOneEntryAPeriod() {
-        assertThat(entries(ms -> 1)).hasSize(100);
+        assertThat(entries(10, ms -> 1)).hasSize(100);
     }
 
     @Test
     void aSenderThatWaitsForEachAnswerIsNeverHeld() {
-        assertThat(entries(ms -> ms % 4 == 0 ? 1 : 0)).hasSize(250).allMatch(ms -> ms % 4 == 0);
+        assertThat(entries(10, ms -> ms % 4 == 0 ? 1 : 0)).hasSize(250).allMatch(ms -> ms % 4 == 0);
     }
 
     /** When entries leave in the second second. */
-    private static List<Integer> entries(IntUnaryOperator runsAtMs) {
+    private static List<Integer> entries(int periodMs, IntUnaryOperator runsAtMs) {
         BatchTimer timer = new BatchTimer();
-        Cadence cadence = Cadence.of(Cadence.ROUND_MS);
+        Cadence cadence = Cadence.of(periodMs);
         List<Integer> entries = new ArrayList<>();
         boolean awaited = false;
         int committedMs = 0;

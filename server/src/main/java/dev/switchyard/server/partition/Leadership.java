@@ -17,6 +17,7 @@ import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.routing.Tempo;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.ReplicaLog;
 import java.io.UncheckedIOException;
@@ -41,6 +42,7 @@ final class Leadership implements CommitLine.Subscriber {
     private final Consumer<UncheckedIOException> onUnread;
     private final LaneFeeders feeders;
     private final RunQueue runs;
+    private final Tempo tempo = new Tempo();
     private final Unanswered unanswered = new Unanswered();
     private @Nullable ScheduledFuture<?> timer;
     private long timerAtMs = Long.MAX_VALUE;
@@ -71,7 +73,10 @@ final class Leadership implements CommitLine.Subscriber {
     }
 
     void submit(Bytes events, @Nullable PreparedRun prepared, Intake intake, Consumer<Verdicts> sender) {
-        Consumer<Verdicts> reply = unanswered.admit(sender);
+        Consumer<Verdicts> reply = unanswered.admit(verdicts -> {
+            tempo.count(verdicts.codes().length, Loop.nowMs());
+            sender.accept(verdicts);
+        });
         if (reply == null) {
             return;
         }
@@ -155,7 +160,7 @@ final class Leadership implements CommitLine.Subscriber {
         }
         long nowMs = Loop.nowMs();
         leader.limitUnapplied(UNAPPLIED_BYTES / Math.max(1, node.leading().get()));
-        long dueMs = leader.poll(node.timeline().get(), node.cadence(partition), nowMs);
+        long dueMs = leader.poll(node.timeline().get(), node.cadence(partition, wantedBeatMs()), nowMs);
         if (dueMs < timerAtMs) {
             if (timer != null) {
                 timer.cancel(false);
@@ -166,6 +171,11 @@ final class Leadership implements CommitLine.Subscriber {
                 poll();
             });
         }
+    }
+
+    /** No router calls more leaders than its beat has milliseconds. */
+    private long wantedBeatMs() {
+        return source.state().routing().logs(node.settings()) > Tempo.QUICK_MS ? Tempo.USUAL_MS : tempo.periodMs();
     }
 
     @Override

@@ -22,6 +22,7 @@ import dev.switchyard.protocol.Widths;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.routing.PartitionIngress;
+import dev.switchyard.routing.Tempo;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.control.NewLogs;
@@ -73,7 +74,6 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
     private static final long ENTRIES_PER_S =
             Long.getLong("switchyard.entriesPerSecond", CORES < 4 ? 20L * CORES : Math.min(400, 25L * CORES));
 
-    private static final long LEAST_LINGER_MS = Long.getLong("switchyard.leastLingerMs", Cadence.ROUND_MS);
     private static final long MOST_LINGER_MS = Long.getLong("switchyard.mostLingerMs", 125);
     private static final int LEADERS_FOR_TURNS = 16;
     private static final int TURNS = 4;
@@ -107,13 +107,15 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
             WorkerWarmUp workerWarmUp,
             ParkingRoom parking,
             JudgingTime judging) {
-        Cadence cadence(int partition) {
+        Cadence cadence(int partition, long wantedMs) {
             long affordableMs = leading.get() * 1000L / ENTRIES_PER_S;
             // Routers send on these beats.
-            long beatMs = affordableMs <= Cadence.ROUND_MS
-                    ? Cadence.ROUND_MS
-                    : affordableMs <= 25 ? 25 : Math.max(50, affordableMs);
-            long lingerMs = Math.max(LEAST_LINGER_MS, Math.min(MOST_LINGER_MS, beatMs));
+            long beatMs = affordableMs <= Tempo.QUICK_MS
+                    ? wantedMs
+                    : affordableMs <= Tempo.USUAL_MS
+                            ? Tempo.USUAL_MS
+                            : affordableMs <= 25 ? 25 : Math.max(50, affordableMs);
+            long lingerMs = Math.max(Tempo.LEAST_MS, Math.min(MOST_LINGER_MS, beatMs));
             long turnMs = leading.get() < LEADERS_FOR_TURNS ? 0 : partition % TURNS * lingerMs / TURNS;
             return new Cadence(lingerMs, timeline.wallZeroMs() + turnMs);
         }

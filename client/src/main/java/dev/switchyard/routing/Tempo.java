@@ -1,0 +1,36 @@
+package dev.switchyard.routing;
+
+/**
+ * The beat that a flow of events is worth, to a router or a leader. Large rounds take so long to send and judge that only a
+ * quick beat acknowledges them within 20 ms. Small ones have that time, and their entries are much of what they cost. See
+ * {@code journal/two-beats.md}. Not thread-safe.
+ */
+public final class Tempo {
+    /** It divides the usual one, so that routers which disagree still meet. */
+    public static final long QUICK_MS = 6;
+
+    public static final long USUAL_MS = 12;
+    public static final long LEAST_MS = Long.getLong("switchyard.leastLingerMs", QUICK_MS);
+
+    private static final long QUICK_FROM_EVENTS_PER_MS = 150;
+    private static final long QUICK_DOWN_TO_EVENTS_PER_MS = 100;
+    private static final long COUNTED_MS = 1_000;
+
+    private long countedSinceMs = Long.MIN_VALUE / 2;
+    private long events;
+    private boolean quick;
+
+    public void count(int moreEvents, long nowMs) {
+        if (nowMs - countedSinceMs >= COUNTED_MS) {
+            long perMs = events / (nowMs - countedSinceMs);
+            quick = perMs >= (quick ? QUICK_DOWN_TO_EVENTS_PER_MS : QUICK_FROM_EVENTS_PER_MS);
+            countedSinceMs = nowMs;
+            events = 0;
+        }
+        events += moreEvents;
+    }
+
+    public long periodMs() {
+        return quick ? QUICK_MS : USUAL_MS;
+    }
+}
