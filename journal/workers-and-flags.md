@@ -2,7 +2,7 @@
 
 **Problem.** Meterline's load cost 3.46 CPU-seconds a million, against 3.03 in release 0.4 and a target of 1.2. Workers cost 0.32 against 0.22, and with a young second version 0.81 against 0.40.
 
-**Result.** Both gaps of the workers are traced, and the second is mostly closed. **Nothing large was found, and the target is still missed.**
+**Result.** A new worker's excess is traced, and at least halved. A warm one's is traced in part, and stays. No flag was changed. **Meterline's cost is as it was, and the target is still missed.**
 
 ## Where the time goes
 
@@ -20,7 +20,7 @@ One profile of 29056838 on six cores of a busy host, at 1M events a second, just
 | The rest of the nodes, mostly Raft, HTTP and hand-offs | about 880 |
 | All | 3,190 |
 
-No method of ours has over 36 ns of its own. The two largest wait for memory, in the screen and in the table of names.
+In the nodes, no method of ours has over 36 ns of its own. The two largest wait for memory, in the screen and in the table of names.
 
 ## The workers
 
@@ -40,6 +40,31 @@ No method of ours has over 36 ns of its own. The two largest wait for memory, in
   So after 1,000 checks the most is 50 ms. The first 15 s fell from 3.2 and 3.4 CPU-s to 2.6 and 2.8, and in a crowded run from 3.7 and 4.0 to 3.2 and 3.7.
   A warm worker gains nothing. Its share of time for checks is the same, but a burst after a quiet quarter of an hour gets a twentieth as many.
 
+## The nodes' flags
+
+Clusters ran [side by side](entry-cost/side-by-side.py) on 32 cores, with `--ramp guarded`. Every total was exact. They shared a disk, so their waits say nothing.
+First came single runs of four clusters at once. Figures are the nodes' cost with two versions. Two clusters with the same options cost 3.03 and 3.05.
+
+| Options | With | Without |
+| --- | --- | --- |
+| No safepoints in counted loops; the parallel collector; six processors | 3.25; 2.87; 2.80 | 3.11, on a starved host. Half of the last two gains was in collectors' threads. |
+| `UseAVX=2`; no unrolling, vectors or such safepoints; no uncommon traps | 3.28; 3.21; 3.47 | 3.24 |
+| More inlining of hashes; two collector threads and a young generation of 256 MB; `InlineFrequencyCount=500` | 3.02; 3.08; 3.03 | 3.07 |
+| `InlineSmallCode=1000`; optimizing after 2,000 calls, not 5,000 | 2.97; 2.87 | 3.03 |
+| Both of those; both, after 1,000 calls; both, with less unrolling and four collector threads | 2.92; 3.05; 2.93 | 3.04 |
+| Both; 2,000 calls alone; both, and profiling however long the compiler's queue is | 3.06; 2.98; 3.27 | 2.77, on a starved host |
+
+The two that looked best then ran five times, in changing order.
+
+| At ef0a5d22 | Cost with two versions | Mean | The nodes' compilers, ms a second |
+| --- | --- | --- | --- |
+| As it is | 3.49, 3.23, 3.19, 3.39, 3.26 | 3.31 | 188 |
+| `InlineSmallCode=1000` | 3.46, 3.26, 3.19, 3.45, 3.25 | 3.32 | 150 |
+| [That, and 2,000 calls](workers-and-flags/optimize-sooner.patch), with the JDK's class loading never optimized | 3.34, 3.18, 3.13, 3.46, 3.16 | 3.25 | 132 |
+
+**The last was not kept.** It gains under 2%, by moving the compilers' work to before the measured seconds. And three nodes' start took 26.7 CPU-s against 23.9, or 28.8 with the patch alone, as means of three.
+After a minute, compilers are 6% of the cost and collectors 1 to 2%, so no flag of theirs can gain more.
+
 ## Changes to code that gained too little
 
 | Try | Result |
@@ -55,4 +80,5 @@ No method of ours has over 36 ns of its own. The two largest wait for memory, in
 ## Wrong guesses
 
 - That the workers' newer compiler options had made their code slower. With the earlier ones the jar cost 130 against 132.
+- That optimizing sooner gained 5%, as two single runs showed.
 - That feeds often fall back to the stored log, as a first profile showed. The profiler had printed to a worker's pipe, which ends that worker.
