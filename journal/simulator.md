@@ -150,3 +150,15 @@ The tests now use the parallel collector. A profile was flat: JSON took 15%, and
 
 A second run of 100,000 seeds, at 3538b9a, after the last changes to batching and to the ledger, had no failure. Nor had one at 6bb5587, with the faults
 that lose commits and apply logs late.
+
+With invoices, restores and levels, a seed costs about 0.85 CPU-seconds in a warm JVM. The profile is still flat: JSON takes 15%, applying the ledger's entries 16%,
+and the checkers about 17%, which overlap. The few slow seeds were [a fault of the product](bugs/S-level-read-without-bound.md). In a short run the compiler is the largest cost.
+
+| Seeds 1 to 150 on two threads, three runs at a time on six quiet cores | CPU-seconds | Seconds |
+| --- | --- | --- |
+| The parallel collector | 279, 306 | 114, 128 |
+| With only the first compiler | 253 | 151 |
+| With `-XX:FreqInlineSize=60 -XX:InlineSmallCode=800`, which the script and the tests now use | 202, 220 | 117, 130 |
+| With those, a fixed heap and huge pages | 207 | 123 |
+
+So less inlining saves 28% of the CPU, and no time where cores are spare.

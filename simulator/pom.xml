@@ -10,7 +10,7 @@
   <description>Seeded simulation of the core, and of a node's code for invoices and backups.</description>
   <properties>
     <!-- As in the script `simulate`. Seeds make short-lived garbage, and nothing here minds a pause. -->
-    <argLine>-XX:+UseParallelGC</argLine>
+    <argLine>-XX:+UseParallelGC -XX:FreqInlineSize=60 -XX:InlineSmallCode=800</argLine>
   </properties>
   <dependencies>
     <dependency>
