@@ -290,7 +290,7 @@ MISTAKES = {
         ("LaterChanges", "rebuilt && (terms.ofBase() || trailHasPatch())", "trailHasPatch()"),
     ],
     "W4: a restated window's backfill goes to its version's present build": [
-        ("BackfillStep", "kept.computeIfAbsent(", "head.number() > 0 ? null : kept.computeIfAbsent("),
+        ("BackfillStep", "kept.computeIfAbsent(head", "head.number() > 0 ? null : kept.computeIfAbsent(head"),
     ],
     "W5: a restated window's backfill goes to the base once that version is retired": [
         ("BackfillStep", "standing.heads()); if (left.any())",
