@@ -12,8 +12,6 @@ final class RoundBeat {
     private static final long SLOW_MS = 25;
 
     private static final long SLOWEST_MS = 100;
-    /** Fewer than the smallest {@link Grid} makes. */
-    private static final int MOST_CALLS_ON_THE_USUAL_BEAT = 10;
     /** A leader with a long period of its own cuts at its multiples. This is for the way there, and its judging. */
     private static final long LEAD_MS = 10;
 
@@ -65,7 +63,7 @@ final class RoundBeat {
 
     static long periodMs(int nodes, int runs) {
         int calls = nodes + runs / RUNS_PER_MS;
-        if (calls <= MOST_CALLS_ON_THE_USUAL_BEAT) {
+        if (calls <= Tempo.USUAL_MS) {
             return calls <= Tempo.QUICK_MS ? Tempo.QUICK_MS : Tempo.USUAL_MS;
         }
         return calls <= SLOW_MS ? SLOW_MS : calls <= 2 * SLOW_MS ? 2 * SLOW_MS : SLOWEST_MS;

@@ -2,15 +2,19 @@ package dev.switchyard.routing;
 
 /**
  * The beat that a flow of events is worth, to a router or a leader. Large rounds take so long to send and judge that only a
- * quick beat acknowledges them within 20 ms. Small ones have that time, and their entries are much of what they cost. See
+ * quick beat acknowledges them in about 20 ms. Small ones have that time, and their entries are much of what they cost. See
  * {@code journal/two-beats.md}. Not thread-safe.
  */
 public final class Tempo {
-    /** It divides the usual one, so that routers which disagree still meet. */
     public static final long QUICK_MS = 6;
 
-    public static final long USUAL_MS = 12;
-    public static final long LEAST_MS = Long.getLong("switchyard.leastLingerMs", QUICK_MS);
+    public static final long USUAL_MS = 10;
+
+    /**
+     * The quick beat is off by default. At a million events a second it takes the ack p99 from about 25 ms to 21, which still
+     * misses 20, for a ninth more CPU. Set this to 6 where acks matter more than cores. See {@code journal/two-beats.md}.
+     */
+    public static final long LEAST_MS = Long.getLong("switchyard.leastLingerMs", USUAL_MS);
 
     private static final long QUICK_FROM_EVENTS_PER_MS = 150;
     private static final long QUICK_DOWN_TO_EVENTS_PER_MS = 100;

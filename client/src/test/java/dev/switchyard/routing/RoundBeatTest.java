@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RoundBeatTest {
@@ -13,8 +12,8 @@ class RoundBeatTest {
 
     @Test
     void routersMeetOnOneBeatWheneverTheyBegan() {
-        assertThat(List.of(beat.nextMs(1_010), beat.nextMs(1_016), beat.nextMs(1_021)))
-                .containsOnly(1_022L);
+        assertThat(List.of(beat.nextMs(1_010), beat.nextMs(1_016), beat.nextMs(1_019)))
+                .containsOnly(1_020L);
     }
 
     @Test
@@ -28,24 +27,22 @@ class RoundBeatTest {
 
     @Test
     void theBeatQuickensUnderManyEventsAndSlowsOnlyOnceTheyAreFarFewer() {
-        assertThat(periodsAt(beat, 120, 160, 120, 90, 120)).containsExactly(12L, 6L, 6L, 12L, 12L);
+        assertThat(periodsAt(beat, 120, 160, 120, 90, 120)).containsExactly(10L, 6L, 6L, 10L, 10L);
     }
 
     @Test
-    void aBusyRouterKeepsEveryBeatOfAQuietOne() {
-        RoundBeat busy = new RoundBeat(8, Tempo.QUICK_MS);
-        periodsAt(busy, 300);
-        assertThat(LongStream.range(0, 100).map(beat::nextMs)).allMatch(ms -> busy.nextMs(ms - 1) == ms);
+    void theQuickBeatIsOffByDefault() {
+        assertThat(periodsAt(new RoundBeat(8, Tempo.LEAST_MS), 300)).containsExactly(10L);
     }
 
     @Test
     void noLoadQuickensARouterWithFewCoresOrManyNodesOrALongerLinger() {
         assertThat(periodsAt(new RoundBeat(1, Tempo.QUICK_MS), 300)).containsExactly(25L);
-        assertThat(periodsAt(new RoundBeat(4, Tempo.QUICK_MS), 300)).containsExactly(12L);
-        assertThat(periodsAt(new RoundBeat(8, 12), 300)).containsExactly(12L);
+        assertThat(periodsAt(new RoundBeat(4, Tempo.QUICK_MS), 300)).containsExactly(10L);
+        assertThat(periodsAt(new RoundBeat(8, 10), 300)).containsExactly(10L);
         assertThat(periodsAt(new RoundBeat(8, 50), 300)).containsExactly(25L);
         beat.called(9, 9);
-        assertThat(periodsAt(beat, 300)).containsExactly(12L);
+        assertThat(periodsAt(beat, 300)).containsExactly(10L);
     }
 
     @Test
