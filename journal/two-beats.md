@@ -9,27 +9,36 @@ Figures are single runs of `bench --seconds 10 --windows 10s --warm-up 10s` on 3
 
 ## What is built
 
-A router beats every **6 ms** once it takes 150,000 events a second, until that falls under 100,000. Otherwise it beats every **12 ms**. A leader applies the same rule to its log, and waits a fifth of that period for a missing router: 1 ms or 2.
-The quick beat needs six cores, and at most six nodes to call. Nodes of under four cores, and routers that call over ten nodes, keep their beats of 25 ms and more.
+**The default stays 10 ms, and both targets are still missed.** With `-Dswitchyard.leastLingerMs=6`, a router beats every 6 ms once it takes 150,000 events a second, until that falls under 100,000.
+A leader applies the same rule to its log, and then waits 1 ms for a missing router, not 2. The quick beat needs six cores, and at most six nodes to call. From a least linger of 25 ms on, routers now beat every 25 ms, which was not measured.
 
-**It buys time with CPU.** The quick beat costs a cluster 0.2 to 0.6 cores more than that of 10 ms. `-Dswitchyard.leastLingerMs=12` gives it up.
+| Meterline at 1M/s, guarded ramp | Cost | Generator | Ack p50 / p99 / p99.9, ms | Held, s |
+| --- | --- | --- | --- | --- |
+| 10 ms, at 060225c0 | 2.90 | 1.09 | 14.5 / 57 / 87 | 32 |
+| 10 ms, a later build | 2.99 | 0.96 | 13.9 / 25.5 / 40 | 0.3 |
+| 6 ms, at 060225c0 | 3.12 | 1.01 | 9.0 / 17.9 / 26 | 0.2 |
+| 6 ms, the later build | 3.75 | 1.16 | 10.3 / 26.7 / 51 | 0.6 |
+| The same again | 3.28 | 1.03 | 10.2 / 21.1 / 30 | 0.9 |
+| 4 ms, at 060225c0 | 4.48 | 1.62 | 22 / 90 / 154 | 257 |
 
-| Meterline at 1M/s, guarded ramp | Cost | Ack p50 / p99 / p99.9, ms | Held, s |
-| --- | --- | --- | --- |
-| 10 ms, 060225c0 | 2.90 | 14.5 / 57 / 87 | 32 |
-| That, with the two beats | 3.12 | 9.0 / **17.9** / 26 | 0.2 |
-| That, with 4 ms for 6 | 4.48 | 22 / 90 / 154 | 257 |
+The quick beat was made the default on its first run, and taken back after the other two. Its median is **21 ms for a ninth more CPU**, and a default that pays more and still misses helps neither target.
+Without a ramp, its p99 at 2M/s was 34 ms (held for 30 s). Of 5M/s it carried 4.0M, but was held for 515 s, so its effect on the top rate is unknown.
 
-| Side by side, 060225c0 | 10 ms | 12 ms | Held, s |
-| --- | --- | --- | --- |
-| `single-events`: nodes' cost; disk bytes an event | 124; 413 | 116; 376 | 280 |
-| `small-senders`, the same | 17.5; 610 | 18.4; 593 | 5 |
+## A slower beat for light loads, not kept
 
-Small senders gain nothing that shows: their phase with one version cost 22.0 and 21.6. At 2M/s, without a ramp, the p99 was still **34 ms** (held for 30 s).
+| Cost of the nodes; ack p99, ms | 10 ms | 12 ms | 12 ms, and the senders' loop paced at 2 ms for 1 | Held, s |
+| --- | --- | --- | --- | --- |
+| `single-events`, side by side | 124 | 116 | 106 | 280 |
+| The same again | | 97; 23.6 | 96; 26.9 | 7 |
+| `small-senders`, side by side | 17.5; 249 | 18.4; 94 | | 5 |
+| `small-senders`, alone | | 15.7; 30.2 | | 9 |
+
+Single events gained 6%, and small senders nothing. Both were over limits that they meet alone at 10 ms, of 20 and 30 ms, though single events did not run alone. To try it, set `Tempo.USUAL_MS`.
+With 14 ms the nodes' cost for single events went from 100 to 89, beside 71 for release 0.4. So no beat that keeps 20 ms brings back 0.4's cost.
 
 ## Choosing the beat
 
-These ran at 1M/s with `--ramp step` and [a trace](two-beats/trace.patch), so a cold worker adds 0.4 to each cost. The generator's own cost shows how quick the VM was.
+These ran at 1M/s with `--ramp step` and [a trace](two-beats/trace.patch), and a cold worker adds 0.4 to each cost. The generator's own cost shows how quick the VM was.
 
 | Beat; wait for a missing router, ms | Cost | Generator | Ack p50 / p99 / p99.9 |
 | --- | --- | --- | --- |
@@ -43,8 +52,6 @@ These ran at 1M/s with `--ramp step` and [a trace](two-beats/trace.patch), so a 
 
 The shorter wait matters because a gateway gets only two requests in 6 ms, and often none. Most rounds then lack a router. It makes an eighth more entries, since more stragglers miss theirs.
 
-For single events, 14 ms took the nodes' cost from 100 to 89, beside 71 for release 0.4. It would leave no room under 20 ms, and 6 does not divide it.
-
 ## The tail has no one cause
 
 [`tail.py`](two-beats/tail.py) leaves out the requests that met each kind of stall, one kind after another. This is the p99 inside the gateway, in ms. Parsing and the generator add 3.
@@ -54,7 +61,7 @@ For single events, 14 ms took the nodes' cost from 100 to 89, beside 71 for rele
 | 10 ms | 20.3 | 20.1 | 19.0 | 18.5 | 18.0 | 17.9 | 17.2 |
 | 6 ms | 16.4 | 16.1 | 15.6 | 15.5 | 14.4 | 14.2 | 12.6 |
 
-So a beat of 10 ms would miss 20 with every stall cured.
+So a beat of 10 ms would only just reach 20 with every stall cured.
 
 ## Why not one log
 

@@ -8,7 +8,7 @@ package dev.switchyard.core.partition;
  *     file system's commits, and a request that spans them waits for one beat and not for the latest of several.
  */
 public record Cadence(long periodMs, long phaseMs) {
-    /** The routers' usual period. Busy ones are quicker. */
+    /** Up to this period, which is a little over the routers' usual one, a leader can follow their rounds. */
     public static final long ROUND_MS = 12;
 
     public static Cadence of(long periodMs) {
