@@ -125,11 +125,9 @@ public record Request(Grant grant, Map<String, String> parameters, HttpHeaders h
     /** The body as a record. An unknown field is refused: a misspelled option must not fall back to its default. */
     public <T> T json(Class<T> type) {
         try {
-            T value = Json.MAPPER
-                    .readerFor(type)
-                    .with(
-                            DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES,
-                            DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            T value = Json.EXACT
+                    .forType(type)
+                    .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
                     .readValue(body.array(), body.offset(), body.length());
             if (value == null) {
                 throw Problem.badRequest("the body must be a JSON object");
