@@ -206,11 +206,15 @@ final class Simulation {
     }
 
     Simulation moveAsPlanned(Faults faults) {
+        return moveAsPlanned(faults, cluster.charter.firstJob().settings());
+    }
+
+    Simulation moveAsPlanned(Faults faults, Map<String, String> firstJob) {
         recover(faults);
         client.command(new Command.Close(), closed -> {});
         Mover.File file = backUp(start -> start.unsealed() == 0 && Boolean.TRUE.equals(start.closed()));
         stop();
-        Simulation next = successor(file);
+        Simulation next = successor(file, firstJob);
         new Mover(next).restore(file, true);
         return next;
     }
@@ -226,7 +230,7 @@ final class Simulation {
         world.runUntil(taken::isDone, 100, 10_000);
         faults.heal();
         await("a backup", taken::isDone);
-        Simulation next = successor(taken.join());
+        Simulation next = successor(taken.join(), cluster.charter.firstJob().settings());
         if (world.chance(0.5)) {
             next.client.command(new Command.Reopen(), opened -> {});
         }
@@ -242,16 +246,10 @@ final class Simulation {
         return taken.join();
     }
 
-    private Simulation successor(Mover.File file) {
+    private Simulation successor(Mover.File file, Map<String, String> firstJob) {
         world.note("founding a cluster that awaits a restore");
         Simulation next = new Simulation(
-                world,
-                settings,
-                cluster.charter.retention(),
-                world.between(3, 5),
-                cluster.charter.firstJob().settings(),
-                this,
-                file.origin());
+                world, settings, cluster.charter.retention(), world.between(3, 5), firstJob, this, file.origin());
         await("the new cluster's first tick", () -> next.referee.ledger().timeS() > 0);
         return next;
     }

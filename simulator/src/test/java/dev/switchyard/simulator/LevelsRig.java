@@ -48,6 +48,10 @@ final class LevelsRig {
         adopt(simulation.moveAsPlanned(new Faults(simulation)));
     }
 
+    void moveAsPlannedTo(Map<String, String> firstJob) {
+        adopt(simulation.moveAsPlanned(new Faults(simulation), firstJob));
+    }
+
     private void adopt(Simulation restored) {
         simulation = restored;
         world.runFor(10_000);

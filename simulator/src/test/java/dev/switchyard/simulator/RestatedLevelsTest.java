@@ -66,6 +66,25 @@ class RestatedLevelsTest {
     }
 
     @Test
+    void afterAMoveLaterBackfillsGoOnlyToAVersionThatTakesTheOldLevelFromTheSameFields() {
+        Window quiet = quietWindowWithALevelOf3();
+        rig.rampTo("plain", Map.of());
+        rig.sealed(rig.nextLarge());
+        rig.moveAsPlannedTo(Map.of());
+        Map<String, String> redefined = Map.of("gauges", "on", "level_fields", "host, value");
+        rig.done(new Command.Deploy("again", null, redefined));
+
+        assertThat(rig.handOver(quiet, "again", redefined))
+                .asString()
+                .startsWith("409")
+                .contains("(type, value)", "(host, value)");
+
+        rig.done(new Command.Retire("again"));
+        rig.done(new Command.Deploy("same", null, WITH_LEVELS));
+        assertThat(rig.handOver(quiet, "same", WITH_LEVELS)).matches(ApiCall.Reply::isOk);
+    }
+
+    @Test
     void aHandOverLeavesAnIncompleteWindowsSumsToTheOwnerOfItsLevels() {
         rig.loseAndRestore();
         rig.nextLarge();

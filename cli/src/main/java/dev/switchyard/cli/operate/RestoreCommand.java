@@ -13,6 +13,7 @@ import dev.switchyard.core.backup.UnrecordedHolds;
 import dev.switchyard.core.control.Command.OpenRestored;
 import dev.switchyard.core.control.Command.SetRetention;
 import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.core.level.LevelDoubt;
 import dev.switchyard.core.level.LevelHistory;
 import dev.switchyard.core.revision.Unfinished;
@@ -320,7 +321,16 @@ public final class RestoreCommand extends ClusterCommand {
         // Control learns a job's levels as it loads, which may be after `up` has returned.
         for (long beganNs = System.nanoTime(); !ending.isEmpty(); LockSupport.parkNanos(RECHECK.toNanos())) {
             boolean isLastLook = System.nanoTime() - beganNs > LOADING.toNanos();
-            connect().status().versions().get(0).levels().forEach(ending::remove);
+            Status.Version first = connect().status().versions().get(0);
+            List<String> added =
+                    first.addedLevels().stream().filter(ending::contains).toList();
+            if (!added.isEmpty()) {
+                throw Failure.refused(
+                        "this cluster was open before v1 defined " + String.join(" or ", added)
+                                + ", so those levels would end where the backup does. Found a cluster with the old one's"
+                                + " --meters or --jar. To keep this one, add --end-levels, and then send every key that is running again");
+            }
+            first.levels().forEach(ending::remove);
             if (isLastLook && !ending.isEmpty()) {
                 throw Failure.refused("v1 does not define " + String.join(" or ", ending)
                         + ", so those levels would end where the backup does. Found the cluster with the old one's"

@@ -11,6 +11,7 @@ import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.core.rows.LevelTotals;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
@@ -90,6 +92,22 @@ public final class LevelHistory {
         defined.values().removeIf(where -> !where.any());
         levelsOf(build, history.newest()).forEach(defined::remove);
         return List.copyOf(defined.keySet());
+    }
+
+    /**
+     * Names a level that this build of the newest cluster takes from other events or fields than an earlier cluster did in the
+     * span. Control compares only its own cluster's builds.
+     */
+    public Optional<String> redefinedBy(String build, Window span) {
+        List<LevelMeters> earlier = IntStream.range(0, eras.size() - 1)
+                .filter(era -> span.startS() < eras.get(era).timeS()
+                        && (era == 0 || eras.get(era - 1).timeS() < span.endS()))
+                .mapToObj(eras::get)
+                .flatMap(era -> Stream.concat(
+                        era.routing().levelsOfOwners().stream(),
+                        restatements(era).stream().flatMap(head -> noted(head.build(), era))))
+                .toList();
+        return LevelMeters.conflict(earlier, noted(build, history.newest()).toList());
     }
 
     /** Then a backfill can set one at any earlier time. */
@@ -314,10 +332,10 @@ public final class LevelHistory {
     }
 
     private static List<String> levelsOf(String build, Era era) {
-        return era.routing().epochs().stream()
-                .flatMap(epoch -> Stream.ofNullable(epoch.levels()))
-                .filter(levels -> levels.build().equals(build))
-                .flatMap(levels -> levels.meters().stream())
-                .toList();
+        return noted(build, era).flatMap(levels -> levels.meters().stream()).toList();
+    }
+
+    private static Stream<LevelMeters> noted(String build, Era era) {
+        return era.routing().levels().stream().filter(levels -> levels.build().equals(build));
     }
 }

@@ -38,7 +38,7 @@ public record Restatement(RestateHost node, String version, Build build) {
         Settings settings = node.settings();
         if (!dryRun) {
             requireOpen(node);
-            keepBuild();
+            keepBuild(List.of(asked));
         }
         Cut cut = node.cut();
         List<Head> heads = cut.ownHeads();
@@ -50,6 +50,7 @@ public record Restatement(RestateHost node, String version, Build build) {
                 target.span(), settings, window -> mayCut(target.over(window), heads), objection);
 
         Cells cells = target.cells(settings.windowsS());
+        requireSameSources(target);
         if (!mayEndLevels) {
             requireLevelsOf(
                     cells,
@@ -72,6 +73,15 @@ public record Restatement(RestateHost node, String version, Build build) {
                 .map(Window::toString)
                 .toList();
         return new RestateReport(version, build.id(), dryRun, windows, leftOut, adjustments, reconciler.differences());
+    }
+
+    private void requireSameSources(Target target) {
+        new LevelHistory(node.history(), node.settings())
+                .redefinedBy(build.id(), target.span())
+                .ifPresent(conflict -> {
+                    throw Obstacle.refused("in an earlier cluster, " + conflict
+                            + "; name a version that defines it as that cluster did, or a later span");
+                });
     }
 
     private void requireLevelsOf(Cells cells, String otherwise) {
@@ -136,13 +146,14 @@ public record Restatement(RestateHost node, String version, Build build) {
             throw Obstacle.refused("no window of this span has been restated, so their owners compute its backfills");
         }
         RestateBounds.requireWholeRestatedWindows(asked.span(), restated, node.settings());
-        keepBuild();
         List<Target> parts = restated.stream()
                 .map(each -> new Target(
                         Math.max(each.fromS(), asked.fromS()),
                         Math.min(each.untilS(), asked.untilS()),
                         each.tenant() == null ? asked.tenant() : each.tenant()))
                 .toList();
+        keepBuild(parts);
+        parts.forEach(this::requireSameSources);
         requireLevelsOf(
                 parts.stream()
                         .map(part -> part.cells(node.settings().windowsS()))
@@ -160,7 +171,10 @@ public record Restatement(RestateHost node, String version, Build build) {
     }
 
     /** Before any head names the build, since a patch or the guard may replace it at any time. */
-    private void keepBuild() {
+    private void keepBuild(List<Target> targets) {
+        // A kept build binds its levels' names for good. Callers ask again, since only then is the ledger sure to know
+        // it.
+        targets.forEach(this::requireSameSources);
         Outcome kept = node.keepBuild(version, build.id());
         if (!kept.succeeded()) {
             throw Obstacle.refused(kept.message());

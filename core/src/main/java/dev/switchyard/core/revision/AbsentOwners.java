@@ -79,7 +79,11 @@ public final class AbsentOwners {
     /** An archive brings the very build back. Otherwise the owner must have its levels now, or have had them in that window. */
     private static boolean standsIn(String owner, LevelMeters old, Window window, Routing own, Settings settings) {
         DefinedLevels defined = new DefinedLevels(own, settings);
-        return buildsOf(owner, own).stream()
+        List<LevelMeters> builds = buildsOf(owner, own);
+        if (LevelMeters.conflict(List.of(old), builds).isPresent()) {
+            return false;
+        }
+        return builds.stream()
                         .anyMatch(build -> build.build().equals(old.build())
                                 && build.sources().equals(old.sources())
                                 && build.fromS() <= old.fromS())

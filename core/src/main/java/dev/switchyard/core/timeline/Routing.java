@@ -59,6 +59,23 @@ public record Routing(List<Epoch> epochs) {
         return newestLevelsOf(version).map(LevelMeters::meters).orElse(List.of());
     }
 
+    /** Those of them that the founding version lacked for a while after the cluster first opened; none for any other version. */
+    public List<String> levelsAddedTo(String version) {
+        if (epochs.isEmpty() || !epochs.get(0).owners().containsKey(version)) {
+            return List.of();
+        }
+        Set<String> always = new HashSet<>();
+        levels().stream().filter(build -> build.version().equals(version)).forEach(build -> {
+            if (build.fromS() == 0) {
+                always.addAll(build.meters());
+            }
+            always.retainAll(build.meters());
+        });
+        return levelsOf(version).stream()
+                .filter(meter -> !always.contains(meter))
+                .toList();
+    }
+
     /** Empty if none of its builds has defined any. */
     public Optional<LevelMeters> newestLevelsOf(String version) {
         return levels().stream()

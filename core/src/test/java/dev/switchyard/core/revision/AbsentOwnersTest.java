@@ -41,6 +41,18 @@ class AbsentOwnersTest {
     }
 
     @Test
+    void aLevelOfTheSameNameWithAnotherKeyIsNoStandIn() {
+        List<LevelSource> redefined = List.of(
+                new LevelSource("cpu", "vm", "host, value"), sources("vcpus").get(0));
+        Routing patched = foundedWith("vcpus")
+                .withTick(20_000)
+                .withLevels(new LevelMeters("v1", "v1-b1", 20_000, redefined), SETTINGS)
+                .routing();
+
+        assertThat(waitingIn(patched)).containsExactly(OF_V1);
+    }
+
+    @Test
     void aRetiredOwnersSpanBeginsWithTheHourInWhichItTookOver() {
         assertThat(AbsentOwners.retired(rolledBack().routing(), Set.of("v1"), SETTINGS)
                         .map(Head::target))

@@ -14,7 +14,7 @@ import java.util.Set;
 /**
  * The stock job, with more settings: {@code users} counts sources as distinct users under that spelling, {@code surcharge_on} bills 10 more for each event whose id starts so,
  * {@code free} names a meter to filter out, {@code fee} is added to the meter
- * "fees" for each event, {@code gauges} adds a row of every other aggregate, and {@code fails_on}
+ * "fees" for each event, {@code gauges} adds a row of every other aggregate, {@code level_fields} is what it says of its level's source, and {@code fails_on}
  * names a meter on which it throws.
  */
 public final class BillingJob implements Job {
@@ -41,7 +41,9 @@ public final class BillingJob implements Job {
     }
 
     static Set<LevelSource> levelsOf(Map<String, String> settings) {
-        return settings.containsKey("gauges") ? Set.of(new LevelSource("running", "any", "type, value")) : Set.of();
+        return settings.containsKey("gauges")
+                ? Set.of(new LevelSource("running", "any", settings.getOrDefault("level_fields", "type, value")))
+                : Set.of();
     }
 
     @Override

@@ -78,6 +78,7 @@ public record Status(
      * @param percent the step's, not a measurement
      * @param busyUntil for a draining version, the log time at which its last window seals
      * @param levels those that its build defines
+     * @param addedLevels only for the first version: those of them that it has not had ever since the cluster opened
      */
     public record Version(
             String name,
@@ -88,7 +89,10 @@ public record Status(
             @Nullable Instant busyUntil,
 
             @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-            List<String> levels) {}
+            List<String> levels,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<String> addedLevels) {}
 
     public enum Phase {
         /** Moved by {@code ramp set}, with no plan. */

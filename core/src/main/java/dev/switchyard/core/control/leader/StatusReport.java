@@ -207,6 +207,7 @@ public record StatusReport(
     private Status.Version version(JobVersion version) {
         String name = version.name();
         List<String> levels = timeline.routing().levelsOf(name);
+        List<String> added = timeline.routing().levelsAddedTo(name);
         Ramp ramp = config.ramp();
         double moved = RampRules.percentSoFar(config);
         double percent = name.equals(config.base())
@@ -219,12 +220,12 @@ public record StatusReport(
                 || timeline.routing().epochs().isEmpty()) {
             VersionState state =
                     version.stage() == JobVersion.Stage.RETIRED ? VersionState.RETIRED : VersionState.STANDBY;
-            return new Status.Version(name, state, percent, 0, version.build(), null, levels);
+            return new Status.Version(name, state, percent, 0, version.build(), null, levels, added);
         }
         int buckets = timeline.routing().newest().buckets(Lane.owner(name)).size();
         if (buckets == 0 && RetirementCheck.objection(timeline, name, charter.settings(), ledger) != null) {
             Instant until = Words.time(RetirementCheck.endsAtS(timeline, name, charter.settings()));
-            return new Status.Version(name, VersionState.DRAINING, percent, 0, version.build(), until, levels);
+            return new Status.Version(name, VersionState.DRAINING, percent, 0, version.build(), until, levels, added);
         }
         return new Status.Version(
                 name,
@@ -233,7 +234,8 @@ public record StatusReport(
                 buckets,
                 version.build(),
                 null,
-                levels);
+                levels,
+                added);
     }
 
     private Status.Ramp ramp(Ramp ramp, @Nullable String waiting) {
