@@ -1,5 +1,7 @@
 package dev.switchyard.core.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.switchyard.core.control.cluster.ArchiveUrl;
 import dev.switchyard.core.worker.MeterDefinitions;
 import dev.switchyard.protocol.Durations;
@@ -124,6 +126,9 @@ public final class CommandCheck {
         Refusal.unless(jar == null || matches(jar, SHA_256), "jar_sha256 must be 64 lower-case hex digits");
         settings.forEach((key, value) ->
                 Refusal.unless(!key.isBlank() && value != null, "each setting needs a key and a value"));
+        Refusal.unless(
+                settings.keySet().stream().allMatch(UTF_8.newEncoder()::canEncode),
+                "a setting's key has half of a surrogate pair");
         String meters = jar == null ? settings.get(MeterDefinitions.SETTING) : null;
         String misspelled = meters == null ? null : MeterDefinitions.misspelledField(meters);
         if (misspelled != null) {

@@ -1,6 +1,7 @@
 package dev.switchyard.core.control;
 
 import dev.switchyard.core.timeline.Bounds;
+import dev.switchyard.job.internal.Labels;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,7 +33,8 @@ record ExpectedDiff(List<String> unbounded, Map<String, Bounds> bounded) {
             return;
         }
         try {
-            bounded.put(meter, Bounds.parse(parts.group(2)));
+            // It becomes the name of a JSON field in control's log, and not every text can be read back as one.
+            bounded.put(Labels.name("a meter", meter), Bounds.parse(parts.group(2)));
         } catch (IllegalArgumentException wrong) {
             throw Refusal.because("the bounds in '" + text + "' are wrong: " + wrong.getMessage());
         }
