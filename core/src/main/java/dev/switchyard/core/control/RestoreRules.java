@@ -6,9 +6,11 @@ import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.WorkerReport;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Gives a cluster that awaits a restore its {@link Past}. */
@@ -85,6 +87,7 @@ final class RestoreRules {
     private void adopt(Jobs old) {
         Map<String, JobVersion> versions = new LinkedHashMap<>();
         state.config.versions().forEach(version -> versions.put(version.name(), version));
+        Map<String, WorkerReport.Stuck> lateUses = new TreeMap<>(old.lateUses());
         long revision = Math.max(old.revision(), state.config.revision()) + 1;
         for (JobVersion version : old.versions()) {
             JobVersion taken = versions.put(version.name(), version);
@@ -94,6 +97,11 @@ final class RestoreRules {
                         version.build().jarSha256(),
                         version.build().settings());
                 versions.put(version.name(), new JobVersion(version.name(), build, version.stage(), null));
+                // It is the same code, so if it was caught, it must not run under its new id either.
+                WorkerReport.Stuck caught = lateUses.get(version.build().id());
+                if (caught != null) {
+                    lateUses.put(build.id(), caught);
+                }
                 Epoch last = state.timeline.routing().newest();
                 state.timeline = state.timeline.withEpoch(
                         last.owners(),
@@ -110,7 +118,7 @@ final class RestoreRules {
             }
         }
         state.config = state.config.with(
-                new Jobs(revision, List.copyOf(versions.values()), old.ramp(), old.lateUses(), old.keptBuilds()));
+                new Jobs(revision, List.copyOf(versions.values()), old.ramp(), lateUses, old.keptBuilds()));
     }
 
     private Outcome feedTicks(long throughS) {

@@ -10,8 +10,10 @@ import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.WorkerReport.Stuck;
 import dev.switchyard.job.LevelSource;
 import dev.switchyard.protocol.Settings;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -53,7 +55,28 @@ class RestoreRulesTest {
                 .hasMessageContainingAll("level cpu", "--stock-job");
     }
 
+    @Test
+    void aBuildThatWasCaughtKeepingStateStaysStuckUnderItsNewId() {
+        Stuck caught = Stuck.withoutEvent(0, Instant.ofEpochSecond(950), "the job keeps state");
+
+        restoreIntoClusterWith(BY_ID, Map.of("v1-b0", caught));
+
+        assertThat(fresh.config.lateUses())
+                .containsEntry(fresh.config.builds().get("v1").id(), caught);
+    }
+
+    @Test
+    void aBuildIsNotStuckForWhatAnotherWasCaughtAt() {
+        restoreIntoClusterWith(BY_ID, Map.of("v2-b1", Stuck.withoutEvent(0, Instant.EPOCH, "the job keeps state")));
+
+        assertThat(fresh.config.lateUses()).containsOnlyKeys("v2-b1");
+    }
+
     private void restoreIntoClusterWith(LevelSource own) {
+        restoreIntoClusterWith(own, Map.of());
+    }
+
+    private void restoreIntoClusterWith(LevelSource own, Map<String, Stuck> caught) {
         fresh.timeline = withLevel(Timeline.founding("v1", true), own).withTick(2000);
         Epoch archived = withLevel(withLevel(Timeline.founding("v1", false), BY_ID), BY_ID)
                 .routing()
@@ -63,7 +86,7 @@ class RestoreRulesTest {
         new RestoreRules(fresh, "operator")
                 .decide(new Command.Relive(
                         new Past("backup", List.of(new Timeline.Run(900, 1000)), 900),
-                        new Jobs(0, List.of(v1), null, Map.of(), Map.of()),
+                        new Jobs(0, List.of(v1), null, caught, Map.of()),
                         List.of(archived)));
     }
 
