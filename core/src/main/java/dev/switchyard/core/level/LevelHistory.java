@@ -116,9 +116,14 @@ public final class LevelHistory {
                 .anyMatch(epoch -> epoch.levels() != null && epoch.levels().fromS() == 0);
     }
 
+    /** Only backfills can be earlier. */
+    private long firstWindowS() {
+        return (eras.size() == 1 ? history.foundedS() : eras.get(0).foundedS()) - sealDelayS(settings);
+    }
+
     /** The start of the first of the largest windows that can hold a level. */
     public long sinceS() {
-        long firstWindowS = (eras.size() == 1 ? history.foundedS() : eras.get(0).foundedS()) - sealDelayS(settings);
+        long firstWindowS = firstWindowS();
         long sinceS = history.newest().timeS();
         for (int era = 0; era < eras.size(); era++) {
             sinceS = Math.min(sinceS, owners.get(era).sinceS(firstWindowS));
@@ -141,7 +146,10 @@ public final class LevelHistory {
      */
     public Window firstKept(Window first) {
         long largeS = Window.containing(settings.largestS(), first.startS()).startS();
-        return new Window(first.sizeS(), first.sizeS() < settings.largestS() ? largeS : Math.min(largeS, sinceS()));
+        // Those before the first are empty, but their backfills can set levels, and restating passes over expired
+        // windows.
+        long neededS = sinceS() <= firstWindowS() ? 0 : sinceS();
+        return new Window(first.sizeS(), first.sizeS() < settings.largestS() ? largeS : Math.min(largeS, neededS));
     }
 
     private static Map<Integer, Long> outdatedFromS(

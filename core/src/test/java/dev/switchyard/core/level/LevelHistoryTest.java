@@ -37,6 +37,16 @@ class LevelHistoryTest {
     }
 
     @Test
+    void retentionKeepsTheHoursBeforeTheFoundingIfTheirBackfillsCanSetLevels() {
+        timeline = Timeline.founding("v1", false)
+                .withLevels(
+                        new LevelMeters("v1", "v1-b0", 0, List.of(new LevelSource("vcpus", "vm", "id, value"))),
+                        SETTINGS);
+
+        assertThat(history().firstKept(hour(5000)).startS()).isZero();
+    }
+
+    @Test
     void retentionDropsMinutesAnHourAtATime() {
         assertThat(history().firstKept(new Window(60, hour(50).startS() + 1800)))
                 .isEqualTo(new Window(60, hour(50).startS()));
