@@ -19,6 +19,7 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.DefinedLevels;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
@@ -81,6 +82,8 @@ public final class BackfillStep {
 
     private final Map<String, Map<String, List<String>>> leftByOwner = new HashMap<>();
     private final DefinedLevels defined;
+
+    private boolean awaitsRecompute;
 
     private final long newestEpoch;
     private final List<Mismatch> mismatches = new ArrayList<>();
@@ -184,6 +187,7 @@ public final class BackfillStep {
                 && deployed.contains(guard.base());
         // The rest stays with the biller, since the old build may have been put away for billing it wrongly.
         Map<String, List<String>> left = levelsLeft(window, owner, guarded ? guard : null, all, deployed);
+        awaitsRecompute |= !left.isEmpty() && isBeingRecomputed(owner, all);
         List<String> allLeft = left.values().stream().flatMap(List::stream).toList();
         bill(new Billing(
                 window,
@@ -211,6 +215,23 @@ public final class BackfillStep {
                 .toList());
         left.values().removeIf(List::isEmpty);
         return left;
+    }
+
+    private static boolean isBeingRecomputed(String version, Routing all) {
+        return all.epochs().stream()
+                .flatMap(epoch -> Stream.ofNullable(epoch.order()))
+                .filter(order -> order.concernsRecompute() && order.version().equals(version))
+                .reduce((older, newer) -> newer)
+                .filter(last -> last.kind() == LedgerOrder.Kind.HOLD)
+                .isPresent();
+    }
+
+    /**
+     * Whether it would bill a level that a recompute may yet take from its window. That mends only the backfills that are
+     * recorded by its end, and no fence stops a kept build.
+     */
+    boolean awaitsRecompute() {
+        return awaitsRecompute;
     }
 
     private void bill(Billing billing) {

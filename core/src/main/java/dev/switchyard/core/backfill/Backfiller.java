@@ -224,7 +224,11 @@ public final class Backfiller {
                 range,
                 turn.track.computed());
         Share share = new Share(turn, from, entries.get(taken - 1).serial, range, Math.min(events, mostEvents));
-        compute(step, step.parts().iterator(), share, 0);
+        if (step.awaitsRecompute()) {
+            uncomputed(step, share, OptionalInt.empty());
+        } else {
+            compute(step, step.parts().iterator(), share, 0);
+        }
     }
 
     private static int countOf(EventBlock block) {
@@ -254,12 +258,12 @@ public final class Backfiller {
                         compute(step, parts, share, Math.max(mostBytes, bytes));
                     }
                 },
-                bucket -> uncomputed(
-                        share, share.events == 1 && !share.turn.isHeld() ? OptionalInt.of(step.bucket()) : bucket));
+                bucket -> uncomputed(step, share, bucket));
     }
 
     /** It holds the bucket as soon as that is known, since each try takes long if the job hangs. */
-    private void uncomputed(Share share, OptionalInt bucket) {
+    private void uncomputed(BackfillStep step, Share share, OptionalInt named) {
+        OptionalInt bucket = share.events == 1 && !share.turn.isHeld() ? OptionalInt.of(step.bucket()) : named;
         share.turn.pace.halve(share.events); // The job may be too slow for so many.
         if (bucket.isPresent()
                 && !standing.cursor().held().containsKey(bucket.getAsInt())

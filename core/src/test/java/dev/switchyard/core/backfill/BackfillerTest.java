@@ -31,6 +31,7 @@ import dev.switchyard.core.rows.RowKey;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Computation;
@@ -164,6 +165,25 @@ class BackfillerTest implements Backfiller.Host {
         assertThat(adjustments())
                 .extracting(each -> each.meter().charAt(0) + " " + each.version())
                 .containsExactlyInAnyOrder("0 v1", "1 v2", "2 v2");
+    }
+
+    @Test
+    void aBackfillWaitsForTheRecomputeThatTakesItsWindowsLevel() {
+        meterCount = 1;
+        LevelSource dropped = new LevelSource(meter(0), "m", "id, value");
+        LedgerOrder hold = LedgerOrder.hold("v1", NOW_S, "v1-b1", null, 0L, null);
+        Map<String, BucketSet> owners = Map.of("v1", BucketSet.ALL);
+        timeline = timeline.withLevels(new LevelMeters("v1", "v1-b0", 0, List.of(dropped)), SETTINGS)
+                .withEpoch(owners, Map.of(), null, hold, SETTINGS)
+                .withLevels(new LevelMeters("v1", "v1-b1", NOW_S, List.of()), SETTINGS);
+        backfill(List.of("acme"));
+
+        runUntil(() -> isDone() || !book.adjustments().cursor(0).held().isEmpty());
+        assertThat(adjustments()).isEmpty();
+
+        timeline = timeline.withEpoch(owners, Map.of(), null, hold.replacement(NOW_S, Map.of("v1", 0L)), SETTINGS);
+        runUntil(this::isDone);
+        assertThat(billed()).isEqualTo(Map.of("acme", 1L));
     }
 
     @Test
