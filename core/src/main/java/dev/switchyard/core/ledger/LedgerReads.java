@@ -255,8 +255,10 @@ public final class LedgerReads {
                         eras.get(era).timeS(),
                         progress.routing(),
                         settings));
-        return Stream.of(owners, eras.stream().flatMap(Era::heads).map(Head::afterRestore), revisions.heads().stream())
-                .flatMap(heads -> heads)
+        List<Head> stored = Stream.concat(
+                        eras.stream().flatMap(Era::heads).map(Head::afterRestore), revisions.heads().stream())
+                .toList();
+        return Stream.concat(owners.map(owner -> AbsentOwners.fitForHandOver(owner, stored, settings)), stored.stream())
                 .toList();
     }
 

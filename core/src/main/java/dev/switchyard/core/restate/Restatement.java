@@ -135,10 +135,11 @@ public record Restatement(RestateHost node, String version, Build build) {
 
     /** Gives the build the later backfills of those of the target's cells that have been restated, or have {@link AbsentOwners}. */
     public void takeLaterBackfills(Target asked, long sentS) {
+        Stream<Head> retired =
+                AbsentOwners.retired(node.timeline().routing(), node.builds().keySet(), node.settings());
+        List<Head> heads = node.cut().heads();
         List<Target> restated = Stream.concat(
-                        AbsentOwners.retired(
-                                node.timeline().routing(), node.builds().keySet(), node.settings()),
-                        node.cut().heads().stream())
+                        retired.filter(owner -> AbsentOwners.speaksIn(asked, owner, heads)), heads.stream())
                 .map(Head::target)
                 .filter(asked::overlaps)
                 .toList();

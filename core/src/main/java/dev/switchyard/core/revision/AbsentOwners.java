@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -67,6 +68,39 @@ public final class AbsentOwners {
                         settings)
                 .filter(head -> own.epochs().isEmpty() || !hasStandIn(head, old, own, settings))
                 .map(Head::afterRestore);
+    }
+
+    /**
+     * A backup may be taken inside a large window. Status suggests the head's span, and a hand-over may not cut a window
+     * that another head holds, so until then the span takes all of that large window.
+     */
+    public static Head fitForHandOver(Head owner, List<Head> others, Settings settings) {
+        if (Head.of(owner.target(), others).isPresent()) {
+            return owner;
+        }
+        LongPredicate cutsAt = timeS -> settings.windowsS().stream()
+                .map(sizeS -> Window.containing(sizeS, timeS))
+                .filter(window -> !owner.target().holds(window))
+                .anyMatch(
+                        cut -> others.stream().anyMatch(other -> other.target().holds(cut)));
+        long firstS = owner.fromS();
+        long lastS = owner.untilS() - 1;
+        Target whole = new Target(
+                cutsAt.test(firstS)
+                        ? Window.containing(settings.largestS(), firstS).startS()
+                        : firstS,
+                cutsAt.test(lastS)
+                        ? Window.containing(settings.largestS(), lastS).endS()
+                        : owner.untilS(),
+                null);
+        return Head.ofAbsent(owner.version(), owner.build(), whole);
+    }
+
+    /** Whether a retired owner may have any of those cells, since no other head has taken all its part of them. */
+    public static boolean speaksIn(Target cells, Head owner, List<Head> others) {
+        Target both = new Target(
+                Math.max(cells.fromS(), owner.fromS()), Math.min(cells.untilS(), owner.untilS()), cells.tenant());
+        return cells.overlaps(owner.target()) && Head.of(both, others).isEmpty();
     }
 
     private static boolean hasStandIn(Head head, Routing old, Routing own, Settings settings) {

@@ -86,6 +86,34 @@ class AbsentOwnersTest {
                 .containsExactly(Head.ofAbsent("v1", Build.replacedId("v1-b0"), OF_V1));
     }
 
+    @Test
+    void aSpanThatEndsInARestatedHourTakesAllOfItUntilItIsHandedOver() {
+        Head owner = Head.ofAbsent("v1", Build.lastId("v1"), new Target(60, 3660, null))
+                .afterRestore();
+        Head restated = new Head(1, new Target(3600, 7200, "acme"), "v2", "v2-b1");
+        Head handedOver = new Head(2, new Target(60, 7200, null), "v2", "v2-b1");
+
+        Head widened = AbsentOwners.fitForHandOver(owner, List.of(restated), SETTINGS);
+
+        assertThat(widened.target()).isEqualTo(handedOver.target());
+        assertThat(widened.cameWithBackup()).isTrue();
+        assertThat(AbsentOwners.fitForHandOver(owner, List.of(), SETTINGS)).isEqualTo(owner);
+        assertThat(AbsentOwners.fitForHandOver(owner, List.of(restated, handedOver), SETTINGS))
+                .isEqualTo(owner);
+    }
+
+    @Test
+    void aRetiredOwnerDoesNotSpeakForThePartOfItsFirstHourThatAnEarlierClusterRan() {
+        Head retired = Head.ofAbsent("v2", Build.lastId("v2"), new Target(3600, 7200, null));
+        Head earlier = Head.ofAbsent("v1", Build.lastId("v1"), new Target(0, 3660, null))
+                .afterRestore();
+
+        assertThat(AbsentOwners.speaksIn(earlier.target(), retired, List.of(earlier)))
+                .isFalse();
+        assertThat(AbsentOwners.speaksIn(new Target(0, 3720, null), retired, List.of(earlier)))
+                .isTrue();
+    }
+
     private Timeline rolledBack() {
         return new Timeline(List.of(new Timeline.Run(9000, 9000)), renamed)
                 .withEpoch(Map.of("v1", BucketSet.ALL), Map.of(), SETTINGS);
