@@ -200,7 +200,7 @@ public final class LedgerReads {
             return standing;
         }
         LevelSpan span = new LevelSpan(query.runs(), settings.windowsS());
-        long firstS = levels.areDefinedFromFounding() ? span.earliestS() : levels.sinceS();
+        long firstS = levels.mayPrecedeFounding() ? span.earliestS() : levels.sinceS();
         InvoiceStanding.Query earlier = new InvoiceStanding.Query(query.tenant(), span.before(firstS));
         return standing.withLevels(
                 unfinished.standingOf(earlier, 0, true).awaited(),

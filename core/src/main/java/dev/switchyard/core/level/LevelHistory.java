@@ -72,7 +72,7 @@ public final class LevelHistory {
                         eras.get(next).completeFromS() != eras.get(next - 1).completeFromS())
                 .mapToObj(next -> LevelDoubt.ofLoss(eras.get(next - 1), eras.get(next), left.confirmed(), settings));
         return Stream.concat(losses, left.flaws().stream().flatMap(flaw -> LevelDoubt.ofFlaw(flaw, left.confirmed())))
-                .map(doubt -> areDefinedFromFounding() ? doubt : doubt.since(sinceS(), settings))
+                .map(doubt -> mayPrecedeFounding() ? doubt : doubt.since(sinceS(), settings))
                 .filter(doubt -> doubt.lost().any())
                 .toList();
     }
@@ -110,10 +110,17 @@ public final class LevelHistory {
         return LevelMeters.conflict(earlier, noted(build, history.newest()).toList());
     }
 
-    /** Then a backfill can set one at any earlier time. */
-    public boolean areDefinedFromFounding() {
-        return eras.get(0).routing().epochs().stream()
-                .anyMatch(epoch -> epoch.levels() != null && epoch.levels().fromS() == 0);
+    /** Whether a backfill can set one before {@link #sinceS}: the first build defines some, or one that has restated such a time. */
+    public boolean mayPrecedeFounding() {
+        long sinceS = sinceS();
+        boolean restatedEarlier = eras.stream()
+                .anyMatch(era -> restatements(era).stream()
+                        .anyMatch(head -> head.fromS() < sinceS
+                                && !levelsOf(head.build(), era).isEmpty()));
+        return restatedEarlier
+                || eras.get(0).routing().epochs().stream()
+                        .anyMatch(epoch ->
+                                epoch.levels() != null && epoch.levels().fromS() == 0);
     }
 
     /** Only backfills can be earlier. */

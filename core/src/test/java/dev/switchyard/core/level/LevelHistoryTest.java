@@ -6,6 +6,8 @@ import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.revision.Head;
+import dev.switchyard.core.revision.Target;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.job.LevelSource;
@@ -44,6 +46,17 @@ class LevelHistoryTest {
                         SETTINGS);
 
         assertThat(history().firstKept(hour(5000)).startS()).isZero();
+    }
+
+    @Test
+    void aRestatementFromBeforeTheFoundingLetsBackfillsSetLevelsThere() {
+        Head restated = new Head(1, new Target(hour(-5).startS(), hour(1).startS(), null), "v1", "v1-b1");
+        Era era = new Era(NOW_S, timeline.routing(), Map.of("v1", NOW_S), Long.MIN_VALUE);
+        History corrected =
+                new History(List.of(era), 0, Map.of(), 0, FOUNDED_S).with(new Era.Corrections(0, List.of(restated)));
+
+        assertThat(history().mayPrecedeFounding()).isFalse();
+        assertThat(new LevelHistory(corrected, SETTINGS).mayPrecedeFounding()).isTrue();
     }
 
     @Test
