@@ -176,7 +176,9 @@ final class ArchiveRestore {
         }
         point.jobs().versions().stream()
                 .filter(old -> old.stage() == JobVersion.Stage.RETIRED
-                        && !relive.jobs().versions().contains(old))
+                        && relive.jobs()
+                                .versions()
+                                .contains(new JobVersion(old.name(), old.build(), JobVersion.Stage.DEPLOYED, null)))
                 .forEach(old ->
                         out.note(old.name() + " was retired, and is deployed again, since it had windows to compute."));
     }

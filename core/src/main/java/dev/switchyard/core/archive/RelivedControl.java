@@ -13,6 +13,7 @@ import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What a new cluster's control is given of a lost one's, so that the same builds own the same windows. */
 public final class RelivedControl {
+    /** Of the command as JSON. What control makes of it must fit one entry. */
+    public static final int MAX_BYTES = 3 << 20;
+
     /** They travel in one entry. Of older ones only those are kept that define levels. */
     private static final int MAX_EPOCHS = 500;
 
@@ -66,7 +70,7 @@ public final class RelivedControl {
                         null))
                 .toList();
         Ramp ramp = jobs.ramp();
-        return new Command.Relive(
+        Command.Relive whole = new Command.Relive(
                 new Past(
                         backup,
                         point.timeline().ticksBetween(point.firstTickS(), point.throughS()),
@@ -78,6 +82,8 @@ public final class RelivedControl {
                         jobs.lateUses(),
                         buildsOfHeads(point)),
                 epochs);
+        return new Command.Relive(
+                whole.past(), FormerBuilds.shed(whole.jobs(), Json.encode(whole).length() - MAX_BYTES), epochs);
     }
 
     /** The new cluster does not know who owned the windows of events up to this time, so it must not backfill them. */

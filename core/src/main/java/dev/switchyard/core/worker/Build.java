@@ -66,7 +66,7 @@ public record Build(String id, @Nullable String jarSha256, Map<String, String> s
                 .anyMatch(each -> isOlder(each.getValue(), least.getOrDefault(each.getKey(), each.getValue())));
     }
 
-    private static long revision(String id) {
+    public static long revision(String id) {
         return Long.parseLong(id.substring(id.lastIndexOf(BEFORE_REVISION) + BEFORE_REVISION.length()));
     }
 }

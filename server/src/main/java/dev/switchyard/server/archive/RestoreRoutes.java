@@ -1,5 +1,6 @@
 package dev.switchyard.server.archive;
 
+import dev.switchyard.core.archive.RelivedControl;
 import dev.switchyard.core.archive.RunTaken;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Past;
@@ -39,7 +40,6 @@ public record RestoreRoutes(
         Charter charter, ControlPlane control, Partitions partitions, StoredLogs logs, GroupCaller caller) {
     private static final int TAKE = 121;
     private static final Duration PATIENCE = Duration.ofSeconds(8);
-    private static final int MAX_PAST_BYTES = 3 << 20;
     private static final String CLOSED =
             "this cluster is closed, and awaits its restore; keep the event, and send it again once that has ended";
 
@@ -49,7 +49,7 @@ public record RestoreRoutes(
         return List.of(
                 Route.get("/v1/restore/past", Access.OPERATE, request -> past()),
                 Route.post("/v1/restore/past", Access.OPERATE, this::command)
-                        .withBody(MAX_PAST_BYTES, 2L * MAX_PAST_BYTES),
+                        .withBody(RelivedControl.MAX_BYTES, 2L * RelivedControl.MAX_BYTES),
                 Route.post("/v1/restore/events", Access.OPERATE, this::events)
                         .withQuery("log", "at", "backfill")
                         .withBody(EventFormat.MAX_RUN_BYTES, 16L * EventFormat.MAX_RUN_BYTES));
