@@ -50,9 +50,25 @@ Each copy of `load` had a distribution of its own, so N copies hid a largest ten
 So a tenant that would be over an eighth of one copy's load is sliced among several, each under meters of its own, and the rest go by bucket.
 That is about four slices a copy. With 20 copies, the first, second and tenth tenants are within 3% of their shares.
 
+## The figures of release 0.5
+
+The runs behind [the manual's figures](../docs/performance.md), at 26c54b60 and a164775f, in ms and bytes an event. The builds took turns, 0.4 first. No run was dropped or repeated, and every total was exact.
+
+| Load | Build | Cost: young; one version; two | Ack p50 | p99 | p99, last 10 s | p99.9 | Read p99 | Final, worst | Disk |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `meterline` | 0.4 | 6.1, 6.6, 5.8; 3.67, 3.95, 3.66; 2.87, 2.96, 2.96 | 51, 73, 54 | 103, 207, 104 | 99, 96, 98 | 305, 357, 266 | 11.6, 48.1, 13.2 | 106, 201, 113 | 158, 159, 160 |
+| | 0.5 | 6.6, 6.5, 5.9; 3.60, 3.99, 3.84; 2.89, 3.54, 3.70 | 13.2, 16.6, 17.9 | 25, 54, 76 | 24, 32, 82 | 36, 81, 136 | 5.5, 11.7, 15.0 | 39, 49, 50 | 158, 160, 160 |
+
+| Load | Build | The VM's wait for its host's CPUs, s | Generator's cost, last 10 s | Its delay, p99 | Workers' cost, last 10 s | Warm-up, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| `meterline` | 0.4 | 0.2, 223, 20 | 0.97, 1.13, 1.10 | 4.8, 29.1, 4.7 | 0.22, 0.23, 0.22 | 14, 12, 12 |
+| | 0.5 | 0.6, 285, 130 | 0.98, 1.32, 1.40 | 3.0, 6.2, 10.4 | 0.27, 0.29, 0.34 | 11, 20, 20 |
+
+- **The host was starved in `meterline`'s second and third rounds,** and more so in 0.5's turns. Those runs set its medians. In the one calm round both builds cost the same, but one pair proves little: the calm runs below had the new build 14% dearer.
+
 ## Beside release 0.4
 
-The runs behind [the manual's figures](../docs/performance.md), at 26c54b60 and 216694a7, in ms and bytes an event. The builds took turns, 0.4 first. No run was dropped or repeated, and every total was exact.
+A day before the release: 26c54b60 and 216694a7, in ms and bytes an event. The builds took turns, 0.4 first. No run was dropped or repeated, and every total was exact.
 `meterline` had one 32-core VM, and the other three loads another.
 
 | Load | Build | Cost: young; one version; two | Ack p99 | p99.9 | Read p99 | Final, worst | Disk |
