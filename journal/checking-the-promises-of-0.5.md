@@ -105,12 +105,12 @@ Every run had levels, backfills, the archive and jobs from jars, and all but the
 
 Six of those missed the aim of 100,000, on a machine with up to ten runnable threads for each core. A whole `round` is these four runs, and takes 17 minutes:
 
-| Run | Nodes | Operator | Faults | 5977fcdf |
-| --- | --- | --- | --- | --- |
-| restore | 3, TLS | new price, restate, restore with a guard | skew, jump_all, blackout_old, full_two, kill_two in the restore | 41.7M at 165,000 |
-| upgrade | 3, TLS | upgrade, recompute, guard, restate | full_all, lone_copy; kills, freezes and an empty disk in the upgrade | 33.4M at 139,000 |
-| six | 6, two shards | widen, steps by hand, guard, restate | empty_apart, freeze_all, hung disks, beside_dead, kill_all | 32.4M at 178,000 |
-| move | 4 | guard, planned move | one-way cuts, cut_all, freeze_two, kill_two in the backup and the restore | 19.1M at 113,000 |
+| Run | Nodes | Operator | Faults | 5977fcdf | a8904d33 |
+| --- | --- | --- | --- | --- | --- |
+| restore | 3, TLS | new price, restate, restore with a guard | skew, jump_all, blackout_old, full_two, kill_two in the restore | 41.7M at 165,000 | 39.9M at 169,000 |
+| upgrade | 3, TLS | upgrade, recompute, guard, restate | full_all, lone_copy; kills, freezes and an empty disk in the upgrade | 33.4M at 139,000 | 33.9M at 148,000 |
+| six | 6, two shards | widen, steps by hand, guard, restate | empty_apart, freeze_all, hung disks, beside_dead, kill_all | 32.4M at 178,000 | 28.8M at 177,000 |
+| move | 4 | guard, planned move | one-way cuts, cut_all, freeze_two, kill_two in the backup and the restore | 19.1M at 113,000 | 18.8M at 112,000 |
 
 Three more runs were void, and their records were not checked. Each time the rig had skipped a step of the manual, and the product refused and named the cause:
 
