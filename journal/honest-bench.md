@@ -58,13 +58,30 @@ The runs behind [the manual's figures](../docs/performance.md), at 26c54b60 and 
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | `meterline` | 0.4 | 6.1, 6.6, 5.8; 3.67, 3.95, 3.66; 2.87, 2.96, 2.96 | 51, 73, 54 | 103, 207, 104 | 99, 96, 98 | 305, 357, 266 | 11.6, 48.1, 13.2 | 106, 201, 113 | 158, 159, 160 |
 | | 0.5 | 6.6, 6.5, 5.9; 3.60, 3.99, 3.84; 2.89, 3.54, 3.70 | 13.2, 16.6, 17.9 | 25, 54, 76 | 24, 32, 82 | 36, 81, 136 | 5.5, 11.7, 15.0 | 39, 49, 50 | 158, 160, 160 |
+| `small-senders` | 0.4 | 44, 35, 35; 25.3, 21.8, 21.2; 26.9, 22.5, 21.0 | 59, 56, 59 | 106, 106, 105 | 100, 86, 95 | 137, 242, 188 | 15.4, 10.4, 10.4 | 111, 100, 93 | 671, 656, 642 |
+| | 0.5 | 39, 37, 38; 17.1, 18.9, 17.2; 15.5, 15.8, 14.9 | 12.7, 12.5, 12.0 | 23, 24, 21 | 22, 23, 20 | 28, 34, 27 | 5.0, 5.5, 4.5 | 46, 32, 37 | 588, 601, 612 |
+| `held-out-large` | 0.4 | 6.9, 6.3, 5.9; 3.92, 3.44, 3.56; 3.51, 3.44, 2.93 | 55, 52, 52 | 187, 99, 214 | 103, 98, 85 | 322, 118, 410 | 11.0, 10.8, 10.5 | 111, 100, 98 | 154, 154, 151 |
+| | 0.5 | 7.0, 7.0, 6.5; 3.72, 3.28, 3.39; 3.47, 3.06, 3.19 | 14.3, 13.0, 13.8 | 27, 25, 27 | 25, 24, 27 | 43, 48, 49 | 6.3, 4.9, 5.2 | 40, 37, 36 | 154, 153, 153 |
+| `single-events` | 0.4 | 128, 129, 113; 81, 81, 75; 83, 77, 75 | 44, 44, 43 | 70, 70, 69 | 70, 70, 69 | 75, 77, 73 | 15.4, 12.6, 10.2 | 97, 94, 91 | 241, 240, 244 |
+| | 0.5 | 200, 182, 183; 107, 103, 100; 107, 98, 101 | 9.2, 9.0, 9.0 | 15.7, 15.7, 15.2 | 15.5, 15.3, 15.0 | 21, 22, 19 | 11.8, 9.1, 8.6 | 37, 46, 42 | 396, 396, 396 |
 
 | Load | Build | The VM's wait for its host's CPUs, s | Generator's cost, last 10 s | Its delay, p99 | Workers' cost, last 10 s | Warm-up, s |
 | --- | --- | --- | --- | --- | --- | --- |
 | `meterline` | 0.4 | 0.2, 223, 20 | 0.97, 1.13, 1.10 | 4.8, 29.1, 4.7 | 0.22, 0.23, 0.22 | 14, 12, 12 |
 | | 0.5 | 0.6, 285, 130 | 0.98, 1.32, 1.40 | 3.0, 6.2, 10.4 | 0.27, 0.29, 0.34 | 11, 20, 20 |
+| `small-senders` | 0.4 | 25, 2.1, 1.6, with the next two loads | 10.3, 8.9, 8.9 | 5.7, 3.9, 3.8 | 5.9, 5.0, 3.6 | 13, 12, 12 |
+| | 0.5 | 4.1, 2.2, 1.6, likewise | 9.4, 9.5, 9.1 | 3.1, 2.8, 2.5 | 1.7, 1.7, 1.7 | 15, 15, 15 |
+| `held-out-large` | 0.4 | | 1.34, 1.22, 1.01 | 5.2, 4.0, 7.6 | 0.38, 0.39, 0.36 | 9, 9, 9 |
+| | 0.5 | | 1.37, 1.09, 1.16 | 3.7, 3.0, 3.4 | 0.45, 0.42, 0.44 | 11, 11, 12 |
+| `single-events` | 0.4 | | 80, 76, 76 | 3.1, 2.7, 2.7 | 8.5, 8.4, 8.3 | 23, 24, 24 |
+| | 0.5 | | 77, 72, 74 | 1.4, 1.6, 1.6 | 9.7, 9.8, 9.9 | 22, 22, 22 |
 
 - **The host was starved in `meterline`'s second and third rounds,** and more so in 0.5's turns. Those runs set its medians. In the one calm round both builds cost the same, but one pair proves little: the calm runs below had the new build 14% dearer.
+- **The other three loads had another VM,** which was calm but for 0.4's first turn. That turn is its dearest on all three.
+- **`held-out-large` shows no difference in cost:** 0.5's range lies inside 0.4's. 0.5 also had 2 to 3 s more warm-up. 0.4's two high p99s come from before the last 10 s.
+- **Small senders' targets** are a third of 0.4's cost and half of its writes, so they moved with these runs.
+- **Not run on this build, for lack of time:** 2M and 1,000 events/s, the Java client, `held-out-small`, Flink, the `baseline` commit, the highest rate, and the archive's cost.
+- Fixes to restores, backfills, restating and the ledger's reads came after a164775f, and were not timed.
 
 ## Beside release 0.4
 
