@@ -18,12 +18,14 @@ import dev.switchyard.simulator.node.ControlReplica;
 import dev.switchyard.simulator.node.LedgerReplica;
 import dev.switchyard.simulator.world.World;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** The liveness phase: once the faults end, every call is answered, every window seals, and the replicas agree. */
@@ -35,6 +37,9 @@ final class Recovery {
     private final World world;
     private final Referee referee;
     private final Set<String> patched = new HashSet<>();
+    /** By version, the answer to the last patch that was sent from here. */
+    private final Map<String, CompletableFuture<Void>> answers = new HashMap<>();
+
     private boolean isAsking;
 
     Recovery(Simulation simulation) {
@@ -150,13 +155,27 @@ final class Recovery {
         }
     }
 
+    /** A base's patch may be refused only for a patch of its candidate that was sent from here and overlaps it. It must pass after that. */
     private void patch(String version) {
-        simulation.client.command(
-                new Command.Patch(version, null, Map.of("fails_on", ""), null),
-                outcome -> Violation.unless(
-                        outcome.succeeded() || outcome.message().contains("replaced this build"),
-                        "a healthy cluster refused a patch: %s",
-                        outcome));
+        List<CompletableFuture<Void>> earlier =
+                answers.values().stream().filter(CompletableFuture::isDone).toList();
+        CompletableFuture<Void> answer = new CompletableFuture<>();
+        answers.put(version, answer);
+        simulation.client.command(new Command.Patch(version, null, Map.of("fails_on", ""), null), outcome -> {
+            answer.complete(null);
+            if (outcome.succeeded() || outcome.message().contains("replaced this build")) {
+                return;
+            }
+            Optional<CompletableFuture<Void>> inTheWay = answers.entrySet().stream()
+                    .filter(other -> outcome.message()
+                            .startsWith(other.getKey() + "'s new build is loading, and its windows have " + version
+                                    + "'s rows"))
+                    .map(Map.Entry::getValue)
+                    .filter(other -> !earlier.contains(other))
+                    .findAny();
+            Violation.unless(inTheWay.isPresent(), "a healthy cluster refused a patch: %s", outcome);
+            var unused = inTheWay.orElseThrow().thenRun(() -> patch(version));
+        });
     }
 
     /** Each replica came by its own path of crashes and snapshots. */
