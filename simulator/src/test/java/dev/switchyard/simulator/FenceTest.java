@@ -48,6 +48,7 @@ class FenceTest {
     private static final Map<String, BucketSet> V1 = Map.of("v1", BucketSet.ALL);
 
     private final MemorySealedStore sealed = new MemorySealedStore();
+    private boolean awaitsRestore;
     private LedgerState ledger = replica();
     private long draft;
     private Timeline timeline = Timeline.EMPTY.withEpoch(V1, Map.of(), SETTINGS).withTick(WINDOW.startS() - 1);
@@ -372,6 +373,25 @@ class FenceTest {
         assertThat(isDrained("v2")).isTrue();
     }
 
+    @Test
+    void aVersionIsNeitherDrainedNorForgottenWhileItsWindowAwaitsARestore() {
+        awaitsRestore = true;
+        ledger = replica();
+        tickThrough(0);
+        timeline = timeline.withEpoch(Map.of("v2", BucketSet.ALL), Map.of(), SETTINGS);
+        tickThrough(3);
+        commitAll("v1-b0");
+        commitAll("v2-b0");
+        assertThat(ledger.reads().isSealed(WINDOW)).isFalse();
+        assertThat(isDrained("v1")).isFalse();
+
+        timeline = timeline.withTick(timeline.timeS() + 7200);
+        apply(List.of());
+        commitAll("v2-b0");
+        assertThat(ledger.reads().summary().lanes())
+                .anyMatch(lane -> lane.lane().equals(Lane.owner("v1")) && !lane.drained());
+    }
+
     private boolean isDrained(String version) {
         return ledger.reads().summary().lanes().stream()
                 .anyMatch(lane -> lane.lane().equals(Lane.owner(version)) && lane.drained());
@@ -408,7 +428,7 @@ class FenceTest {
     }
 
     private LedgerState replica() {
-        return new LedgerState(SETTINGS, GroupId.LEDGER, false, sealed, alarm -> {
+        return new LedgerState(SETTINGS, GroupId.LEDGER, awaitsRestore, sealed, alarm -> {
             throw new AssertionError(alarm);
         });
     }

@@ -411,7 +411,7 @@ public final class LedgerReads {
 
     public LedgerSummary summary() {
         List<LedgerSummary.LaneProgress> lanes = new ArrayList<>();
-        long forgottenS = progress.allSealedS() - FORGET_IDLE_AFTER_S;
+        long forgottenS = restoration.isAwaited() ? 0 : progress.allSealedS() - FORGET_IDLE_AFTER_S;
         progress.lanes().forEach((lane, cursors) -> {
             if (cursors.busyUntilS() > forgottenS || mayGetWindows(lane)) {
                 lanes.add(cursors.progress(lane, isDrained(lane, cursors)));
@@ -461,6 +461,9 @@ public final class LedgerReads {
             return lane.role() == Lane.Role.SHADOW
                     ? shadows.isDrained(lane)
                     : cursors.lowestS() >= cursors.busyUntilS();
+        }
+        if (restoration.isAwaited() && cursors.busyUntilS() > 0) {
+            return false; // No window is sealed before the restore has ended.
         }
         Map<String, Long> sealedS = Sealing.sealedOf(lane.version(), progress.sealedS(), progress.holds());
         return cursors.lowestS() >= cursors.busyUntilS()

@@ -77,6 +77,7 @@ final class RetirementCheck {
                 .orElse(true); // The summary leaves out lanes that drained long ago.
         return drained
                 ? null
-                : version + " owns windows that have not sealed on time; status shows what is stuck or behind";
+                : version + " owns windows that have not sealed on time; status shows what is stuck or behind"
+                        + " (none seals while a restore is awaited)";
     }
 }
