@@ -171,7 +171,7 @@ final class Recovery {
                             .startsWith(other.getKey() + "'s new build is loading, and its windows have " + version
                                     + "'s rows"))
                     .map(Map.Entry::getValue)
-                    .filter(other -> !earlier.contains(other))
+                    .filter(other -> earlier.stream().noneMatch(done -> done == other))
                     .findAny();
             Violation.unless(inTheWay.isPresent(), "a healthy cluster refused a patch: %s", outcome);
             var unused = inTheWay.orElseThrow().thenRun(() -> patch(version));
