@@ -27,7 +27,8 @@ public record Fixture(Path files, JsonNode expected) {
     public void withItsCluster(ThrowingConsumer<TestCluster> test) throws Throwable {
         Path lock = Path.of(
                 System.getProperty("java.io.tmpdir"),
-                "switchyard-fixture-" + expected.path("first_port").asInt() + ".lock");
+                "switchyard-fixture-" + System.getProperty("user.name") + "-"
+                        + expected.path("first_port").asInt() + ".lock");
         try (FileChannel turns = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock unused = turns.lock();
                 TestCluster cluster = TestCluster.small().startFrom(files.resolve("cluster.tar.gz"))) {

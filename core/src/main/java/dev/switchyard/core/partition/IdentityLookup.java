@@ -9,7 +9,7 @@ public interface IdentityLookup {
     interface Search extends Runnable {}
 
     /**
-     * Sets {@code found[i]} to whether each identity has been added and is remembered.
+     * Sets {@code found[i]} to whether each identity has been added and is remembered. It may find claimed ones too.
      *
      * @param finished what an earlier call for the same identities returned, once it has run; otherwise null. One
      *     that has not run finds nothing.

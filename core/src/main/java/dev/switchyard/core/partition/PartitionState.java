@@ -234,7 +234,8 @@ public final class PartitionState {
      */
     public IdentityLookup.@Nullable Search recall(
             Recall question, IdentityLookup.@Nullable Search finished, Consumer<Bytes> reply) {
-        return question.answer(routing(), identities, carriedKeys(), finished, reply);
+        boolean judges = leader != null && leader.isCurrent();
+        return question.answer(routing(), identities, judges, carriedKeys(), finished, reply);
     }
 
     /** An index at which a generation has closed with every identity so far; -1 until the next one has. */

@@ -74,16 +74,22 @@ public final class Recall {
     /**
      * Once a log has applied the widening, it can accept none of these identities, so any replica's answer is final and needs no
      * quorum. Until then it only says {@linkplain #isNotYet so}.
+     *
+     * @param judges whether the store's claims are those of a leader that is still judging
      */
     IdentityLookup.@Nullable Search answer(
             Routing applied,
             IdentityStore store,
+            boolean judges,
             List<KeySeeds> carriedKeys,
             IdentityLookup.@Nullable Search finished,
             Consumer<Bytes> reply) {
         if (applied.widths().sinceS() < widthsSinceS) {
             reply.accept(NOT_YET);
             return null;
+        }
+        if (!judges) {
+            store.dropClaims(); // Their batch may have been lost, and a look-up would find them.
         }
         boolean[] found = new boolean[identities.size()];
         IdentityLookup.Search search = store.find(identities, found, finished);

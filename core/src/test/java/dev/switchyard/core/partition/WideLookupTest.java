@@ -14,6 +14,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Widths;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -37,13 +38,22 @@ class WideLookupTest implements Inquiry.Peers {
     /** The event's fingerprint under the nth key is n. */
     private static final long UNDER_EARLIER_KEY = 1;
 
-    private final WideLookup lookup = new WideLookup(NEW_LOG, storeWith(-1));
+    private final WideLookup lookup = new WideLookup(NEW_LOG, storeWith(-1, List.of()));
     private final Deque<Runnable> gathering = new ArrayDeque<>();
     private final boolean[] found = new boolean[2];
     private Timeline appliedByFormer = BEFORE.withWidths(WIDE.widths(), SETTINGS);
     private List<KeySeeds> keysOfFormer = List.of();
     private long forgottenBeforeS;
     private int calls;
+    private final List<Long> claimsOfFormer = new ArrayList<>();
+
+    @Test
+    void anEventThatADeposedLeaderOfTheFormerLogOnlyClaimedIsNoDuplicate() {
+        claimsOfFormer.add(0L);
+        lookUp();
+        assertThat(lookup.isUnanswered(0)).isFalse();
+        assertThat(found[0]).isFalse();
+    }
 
     @Test
     void aFormerLogDoesNotAnswerWhileItCouldStillAcceptTheEvent() {
@@ -128,7 +138,13 @@ class WideLookupTest implements Inquiry.Peers {
         calls++;
         assertThat(log).isEqualTo(BUCKET % 2);
         assertThat(Recall.decode(recall)
-                        .answer(appliedByFormer.routing(), storeWith(UNDER_EARLIER_KEY), keysOfFormer, null, reply))
+                        .answer(
+                                appliedByFormer.routing(),
+                                storeWith(UNDER_EARLIER_KEY, claimsOfFormer),
+                                false,
+                                keysOfFormer,
+                                null,
+                                reply))
                 .isNull();
     }
 
@@ -137,7 +153,7 @@ class WideLookupTest implements Inquiry.Peers {
         gathering.add(task);
     }
 
-    private IdentityStore storeWith(long identity) {
+    private IdentityStore storeWith(long identity, List<Long> claims) {
         return (IdentityStore) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {IdentityStore.class},
@@ -145,7 +161,12 @@ class WideLookupTest implements Inquiry.Peers {
                     case "find" -> {
                         Fingerprints asked = (Fingerprints) arguments[0];
                         IntStream.range(0, asked.size())
-                                .forEach(i -> ((boolean[]) arguments[1])[i] = asked.high(i) == identity);
+                                .forEach(i -> ((boolean[]) arguments[1])[i] =
+                                        asked.high(i) == identity || claims.contains(asked.high(i)));
+                        yield null;
+                    }
+                    case "dropClaims" -> {
+                        claims.clear();
                         yield null;
                     }
                     case "forgottenBeforeS", "forgottenThroughS" -> forgottenBeforeS;
