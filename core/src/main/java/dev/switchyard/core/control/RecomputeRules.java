@@ -256,6 +256,11 @@ final class RecomputeRules {
     Outcome waive(String version, Change.Order order) {
         Map<String, Long> sealedS = order.sealedS();
         VersionRules.deployed(state.config, version);
+        LedgerOrder last = recomputes().lastOrder(version);
+        if (sealedS == null && last != null && last.kind() == LedgerOrder.Kind.REPLACE) {
+            // A waiver drops the guard's rows. A replacement that went on without them would pass for carried out.
+            throw Refusal.because("the ledger does not answer, so a recompute may still be under way; try again");
+        }
         boolean held = isUnfinished(version, order);
         boolean guarded = recomputes().activeGuards(sealedS == null ? Map.of() : sealedS).stream()
                 .anyMatch(terms -> terms.candidate().equals(version));

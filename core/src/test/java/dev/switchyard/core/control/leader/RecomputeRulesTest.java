@@ -376,6 +376,27 @@ class RecomputeRulesTest {
     }
 
     @Test
+    void aWaiverNeverTakesTheGuardsRowsFromAReplacementThatGoesOn() {
+        rig.replacementsEnd = false;
+        rig.done(new Command.Patch("v2", null, Map.of("scale", "2"), null));
+        rig.done(PLAN);
+        rig.runUntil(() -> rig.ramp().percent() == 50);
+        rig.done(new Command.Rollback(true));
+        rig.runUntil(() -> known().lastOrder("v2").kind() == LedgerOrder.Kind.REPLACE);
+        rig.ledgerUp = false;
+        rig.run(5);
+
+        assertThat(rig.refused(new Command.Waive("v2"))).contains("the ledger does not answer");
+        assertThat(known().guards()).hasSize(1);
+
+        rig.ledgerUp = true;
+        rig.run(1);
+        rig.done(new Command.Waive("v2"));
+        assertThat(known().lastOrder("v2").kind()).isEqualTo(LedgerOrder.Kind.RELEASE);
+        assertThat(known().guards()).isEmpty();
+    }
+
+    @Test
     void aRecomputeFromTheGuardsRowsAlsoReplaysWindowsThatOpenAfterTheGuard() {
         rig.done(new Command.Patch("v2", null, Map.of("scale", "2"), null));
         rig.done(PLAN);
