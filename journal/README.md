@@ -76,6 +76,7 @@ written before any code.
 | | [Relay](relay.md) | How does a gateway avoid calling 1,000 leaders? |
 | | [A fixed grid](grid.md) | How do calls grow only with the square root of the cluster? |
 | | [12 and 48 machines](real-network.md) | What does each hold, with one distribution of tenants? |
+| | [Two hundred machines](two-hundred-machines.md) | What do they hold, and what sets the limit? |
 | | [Commit schedule](commit-schedule.md) | When do workers send rows to the ledger? |
 | Speed | [Cost per event](cost-per-event.md) | What halved the baseline's cost, and what did not? |
 | | [Real traffic](real-traffic.md) | What does Meterline's load cost now, and why is it not six times cheaper? |
@@ -89,6 +90,8 @@ written before any code.
 | | [Batch delay](batch-delay.md) | How long does a leader gather events? |
 | | [A beat of 10 ms](quick-beat.md) | What do quick acks cost, and is one log better than three? |
 | | [An entry's cost](entry-cost.md) | What is paid whatever the rate, and what would one log save? |
+| | [Two beats](two-beats.md) | What would acks in 20 ms cost, and why not one log? |
+| | [Workers and flags](workers-and-flags.md) | Why do workers cost more than in 0.4, and what do levels cost plain sums? |
 | | [Other interfaces](other-interfaces.md) | What do `send`, Kafka, `export` and the sink cost beside 0.4? |
 | | [Pauses](pauses.md) | Which collector, and which settings? |
 | Totals | [Ledger reads](ledger-reads.md) | What do linearizable reads cost, and what bounds the ledger's memory? |
@@ -124,6 +127,7 @@ written before any code.
 | | [Bugs found by faults](bugs-found-by-faults.md) | What broke on real processes? |
 | | [A check of the promises](check-of-promises.md) | Do they hold while separate machines fail, and what do faults cost? |
 | | [What `chaos` could not see](blind-spots-of-chaos.md) | Which gaps let bugs by, and how were they closed? |
+| | [Checking the promises of 0.5](checking-the-promises-of-0.5.md) | Does a record of faults under load bear out each promise? |
 | | [Ordinary mistakes](ordinary-mistakes.md) | What did new bad inputs break? |
 | | [Safeguards](safeguards.md) | Does each test fail without its safeguard? |
 | | [A quicker CI](quick-ci.md) | Why did it take 30 minutes on idle cores? |
