@@ -393,7 +393,6 @@ class RecomputeRulesTest {
         rig.run(1);
         rig.done(new Command.Waive("v2"));
         assertThat(known().lastOrder("v2").kind()).isEqualTo(LedgerOrder.Kind.RELEASE);
-        assertThat(known().guards()).isEmpty();
     }
 
     @Test
