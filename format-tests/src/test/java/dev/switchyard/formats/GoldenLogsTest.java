@@ -1,5 +1,7 @@
 package dev.switchyard.formats;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.switchyard.core.block.IdentityKey;
@@ -12,14 +14,12 @@ import dev.switchyard.core.partition.IdentityStore;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
-import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.simulator.RecordedLogs;
 import dev.switchyard.simulator.node.LedgerReplica;
 import dev.switchyard.simulator.node.MemorySealedStore;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.OutputStream;
 import java.lang.reflect.Array;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -27,9 +27,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -37,37 +35,16 @@ import org.junit.jupiter.api.Test;
  * a log, so what an entry does is as much a format as its bytes.
  */
 class GoldenLogsTest {
-    private static final Path LOGS = Golden.FOLDER.resolve("logs.gz");
-    private static final String HASHES = "snapshots.txt";
-    private static final int SEEDS = 8;
-
+    /** Nothing writes these files again. A change that they show needs a gate. */
     @Test
-    void theSameLogsGiveTheSameSnapshots() throws IOException {
-        if (Golden.WRITING && !isCurrent()) {
-            List<RecordedLogs> clusters =
-                    LongStream.rangeClosed(1, SEEDS).mapToObj(RecordedLogs::of).toList();
-            Encoder all = new Encoder();
-            try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(LOGS))) {
-                out.write(all.putList(clusters, cluster -> cluster.write(all))
-                        .bytes()
-                        .copy());
-            }
-        }
-        Golden.check(HASHES, replay());
+    void theLogsOfRelease05GiveTheSnapshotsThatItMade() throws IOException {
+        assertThat(replay(Golden.FOLDER.resolve("logs-0.5.gz")))
+                .isEqualTo(Files.readAllLines(Golden.FOLDER.resolve("snapshots-0.5.txt")));
     }
 
-    /** The simulator's runs change with any change to the code, so they are recorded again only when they must be. */
-    private static boolean isCurrent() {
-        try {
-            return replay().equals(Files.readAllLines(Golden.FOLDER.resolve(HASHES)));
-        } catch (IOException | RuntimeException outdated) {
-            return false;
-        }
-    }
-
-    private static List<String> replay() throws IOException {
+    private static List<String> replay(Path logs) throws IOException {
         List<String> lines = new ArrayList<>();
-        try (InputStream in = new GZIPInputStream(Files.newInputStream(LOGS))) {
+        try (InputStream in = new GZIPInputStream(Files.newInputStream(logs))) {
             List<RecordedLogs> clusters = new Decoder(Bytes.of(in.readAllBytes())).getList(RecordedLogs::read);
             for (RecordedLogs cluster : clusters) {
                 for (RecordedLogs.Log log : cluster.logs()) {

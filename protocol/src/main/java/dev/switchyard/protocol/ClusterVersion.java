@@ -8,10 +8,13 @@ public final class ClusterVersion {
     /** Release 0.5. */
     public static final int FIRST = 1;
 
+    /** Release 0.6. */
+    public static final int SECOND = 2;
+
     /** The range that this build supports. It includes the newest version of the release before. */
     public static final int OLDEST = FIRST;
 
-    public static final int NEWEST = FIRST;
+    public static final int NEWEST = SECOND;
 
     private ClusterVersion() {}
 }
