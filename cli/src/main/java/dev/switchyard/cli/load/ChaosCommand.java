@@ -13,6 +13,8 @@ import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
 import dev.switchyard.cli.local.ClusterSpec;
 import dev.switchyard.cli.local.Ports;
+import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.FirstJob;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.protocol.Settings;
@@ -166,7 +168,8 @@ public final class ChaosCommand implements Subcommand {
         int firstPort = firstPort();
         Settings settings =
                 Settings.of(List.of(2L, 6L), 12, 3, 1, nodes).withSpread(1).withLedgerShards(seed % 2 == 0 ? nodes : 1);
-        ClusterSpec spec = new ClusterSpec(nodes, firstPort, settings, RETENTION, false);
+        int format = previous == null ? Charter.FORMAT : Charter.PREVIOUS_FORMAT;
+        ClusterSpec spec = new ClusterSpec(nodes, firstPort, settings, RETENTION, false, false, FirstJob.STOCK, format);
         InstalledReleases releases = new InstalledReleases(previous);
         try (Wires wires = new Wires(ClusterSpec.members(nodes, firstPort));
                 ScratchCluster own = new ScratchCluster(

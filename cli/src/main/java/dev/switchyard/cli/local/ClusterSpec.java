@@ -3,6 +3,7 @@ package dev.switchyard.cli.local;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.setup.Founding;
 import dev.switchyard.cli.setup.Members;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.FirstJob;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
@@ -18,11 +19,23 @@ public record ClusterSpec(
         Retention retention,
         boolean tls,
         boolean awaitsRestore,
-        FirstJob firstJob) {
+        FirstJob firstJob,
+        int charterFormat) {
     private static final int MAX_NODES = 200;
 
     public ClusterSpec {
         checkNodes(nodes, port);
+    }
+
+    public ClusterSpec(
+            int nodes,
+            int port,
+            Settings settings,
+            Retention retention,
+            boolean tls,
+            boolean awaitsRestore,
+            FirstJob firstJob) {
+        this(nodes, port, settings, retention, tls, awaitsRestore, firstJob, Charter.FORMAT);
     }
 
     public ClusterSpec(int nodes, int port, Settings settings, Retention retention, boolean tls) {

@@ -98,7 +98,13 @@ public final class LocalCluster {
             NodeStarter.awaitPorts(members);
             folder.beginFounding(members);
             Founding founding = Founding.of(
-                    members, spec.settings(), spec.retention(), spec.tls(), spec.awaitsRestore(), spec.firstJob());
+                    spec.charterFormat(),
+                    members,
+                    spec.settings(),
+                    spec.retention(),
+                    spec.tls(),
+                    spec.awaitsRestore(),
+                    spec.firstJob());
             PrivateFiles.writeJson(folder.charterFile(), founding.charter());
             try {
                 Map<String, Long> pids = starter.launch(members, members, true, clockOffsets);

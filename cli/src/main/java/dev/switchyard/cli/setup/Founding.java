@@ -21,6 +21,7 @@ public record Founding(Charter charter, String token) {
     private static final SecureRandom RANDOM = new SecureRandom();
 
     public static Founding of(
+            int format,
             List<Member> founders,
             Settings settings,
             Retention retention,
@@ -34,7 +35,7 @@ public record Founding(Charter charter, String token) {
         }
         String token = newToken();
         Charter charter = new Charter(
-                Charter.FORMAT,
+                format,
                 UUID.randomUUID().toString(),
                 secret(),
                 RANDOM.nextLong(),

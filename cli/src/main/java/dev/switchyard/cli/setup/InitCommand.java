@@ -3,6 +3,7 @@ package dev.switchyard.cli.setup;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.protocol.Settings;
 import java.io.IOException;
@@ -60,6 +61,7 @@ public final class InitCommand implements Subcommand {
         boolean secure =
                 tls != null ? tls : !founders.stream().map(Member::host).allMatch(Members::isLoopback);
         Founding founding = Founding.of(
+                Charter.FORMAT,
                 founders,
                 settings,
                 options.retention(settings),

@@ -83,7 +83,7 @@ public final class ControlState {
 
     /** The state before the first entry. */
     public static ControlState founding(Charter charter) {
-        Timeline first = Timeline.founding(Config.FIRST_VERSION, charter.beginsClosed());
+        Timeline first = Timeline.founding(Config.FIRST_VERSION, charter.beginsClosed(), charter.firstClusterVersion());
         // Every node has this jar in its charter, so it counts as stored.
         String jar = charter.firstJob().jarSha256();
         Map<String, Jar> jars = jar == null ? Map.of() : Map.of(jar, new Jar(1, 1, 0));

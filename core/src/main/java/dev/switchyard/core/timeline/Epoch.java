@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param guard what must hold before its windows seal
  * @param order takes effect at once, not at the boundary, and is not repeated by later epochs
  * @param logs null until the logs first split
- * @param raisedVersion null until the first {@code upgrade finalize}
+ * @param raisedVersion null at the first cluster version
  * @param closed whether the logs take no events, as before a planned move. A log obeys as soon as it has the epoch.
  * @param levels not repeated by later epochs
  * @param widths null until a bucket is first widened. A log obeys as soon as it has the epoch.

@@ -1,5 +1,6 @@
 package dev.switchyard.core.timeline;
 
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Widths;
 import java.util.ArrayList;
@@ -23,8 +24,13 @@ public record Timeline(List<Run> runs, Routing routing) {
 
     /** With no tick yet, and an epoch in which one version owns every bucket. */
     public static Timeline founding(String version, boolean closed) {
-        return EMPTY.with(
-                new Epoch(1, 0, Map.of(version, BucketSet.ALL), Map.of(), null, null, null, null, closed, null, null));
+        return founding(version, closed, ClusterVersion.FIRST);
+    }
+
+    public static Timeline founding(String version, boolean closed, int clusterVersion) {
+        Integer raised = clusterVersion == ClusterVersion.FIRST ? null : clusterVersion;
+        return EMPTY.with(new Epoch(
+                1, 0, Map.of(version, BucketSet.ALL), Map.of(), null, null, null, raised, closed, null, null));
     }
 
     public long timeS() {

@@ -1,5 +1,6 @@
 package dev.switchyard.core.control.cluster;
 
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import java.util.List;
 import java.util.Objects;
@@ -27,7 +28,10 @@ public record Charter(
         boolean awaitsRestore,
         FirstJob firstJob) {
     /** The newest that this release reads. */
-    public static final int FORMAT = 4;
+    public static final int FORMAT = 5;
+
+    /** What release 0.5 wrote. Such a cluster begins at the first cluster version, whichever release its founders run. */
+    public static final int PREVIOUS_FORMAT = 4;
 
     private static final int LAST_FORMAT_BEFORE_CLUSTER_VERSIONS = 3;
 
@@ -38,6 +42,11 @@ public record Charter(
     /** Whether release 0.4 or an earlier one made it. What it founds must stay what it founded then. */
     public boolean predatesClusterVersions() {
         return format <= LAST_FORMAT_BEFORE_CLUSTER_VERSIONS;
+    }
+
+    /** Of its first epoch. Every release that reads the charter must found the same cluster from it. */
+    public int firstClusterVersion() {
+        return format <= PREVIOUS_FORMAT ? ClusterVersion.FIRST : ClusterVersion.SECOND;
     }
 
     /** Until a restore has brought the old cluster's identities, a resend with a new time would count again. */

@@ -3,6 +3,7 @@ package dev.switchyard.core.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Release;
@@ -23,7 +24,7 @@ class ClusterVersionTest {
     }
 
     private static Rig foundedBy(List<Integer> newestVersions, String... absent) {
-        return new Rig(Rig.members(3, 0), 6, 6, rig -> {
+        return new Rig(Charter.PREVIOUS_FORMAT, Rig.members(3, 0), 6, 6, rig -> {
             for (int i = 0; i < 3; i++) {
                 rig.releases.put("n" + i, new Release("9.0.0", ClusterVersion.OLDEST, newestVersions.get(i)));
             }
@@ -32,7 +33,14 @@ class ClusterVersionTest {
     }
 
     @Test
-    void aNewClusterStartsAtTheHighestThatAllFoundersSupport() {
+    void everyWindowOfANewClusterHasThisReleasesRules() {
+        assertThat(rig.state.timeline().routing().epochs())
+                .extracting(Epoch::clusterVersion)
+                .containsExactly(ClusterVersion.NEWEST);
+    }
+
+    @Test
+    void anOlderChartersClusterStartsAtTheHighestThatAllFoundersSupport() {
         assertThat(foundedBy(List.of(NEXT + 1, NEXT, NEXT + 1)).status().clusterVersion())
                 .isEqualTo(NEXT);
         assertThat(foundedBy(List.of(NEXT, NEXT, ClusterVersion.FIRST)).status().clusterVersion())
@@ -59,10 +67,10 @@ class ClusterVersionTest {
                 .containsExactly("9.0.0", Release.NUMBER, "9.0.0");
         assertThat(rig.status().upgrade()).isEqualTo(new UpgradeProgress(NEXT, List.of("n1"), List.of()));
         assertThat(rig.refused(FINALIZE)).contains("restart n1");
-        assertThat(rig.status().clusterVersion()).isEqualTo(ClusterVersion.FIRST);
+        assertThat(rig.status().clusterVersion()).isEqualTo(ClusterVersion.NEWEST);
 
         upgrade("n1");
-        assertThat(rig.status().clusterVersion()).isEqualTo(ClusterVersion.FIRST);
+        assertThat(rig.status().clusterVersion()).isEqualTo(ClusterVersion.NEWEST);
         rig.done(FINALIZE);
         assertThat(rig.status().clusterVersion()).isEqualTo(NEXT);
     }
@@ -107,6 +115,6 @@ class ClusterVersionTest {
                         .routing()
                         .at(before.effectiveFromS() - 1)
                         .clusterVersion())
-                .isEqualTo(ClusterVersion.FIRST);
+                .isEqualTo(ClusterVersion.NEWEST);
     }
 }

@@ -128,9 +128,13 @@ final class Rig {
     }
 
     Rig(List<Member> founders, int logs, int partitions, Consumer<Rig> beforeStart) {
+        this(Charter.FORMAT, founders, logs, partitions, beforeStart);
+    }
+
+    Rig(int charterFormat, List<Member> founders, int logs, int partitions, Consumer<Rig> beforeStart) {
         Settings settings = Settings.of(List.of(10L, 60L), 30, 30, 2, logs).withPartitions(partitions);
         charter = new Charter(
-                Charter.FORMAT,
+                charterFormat,
                 "c",
                 "s",
                 1,
