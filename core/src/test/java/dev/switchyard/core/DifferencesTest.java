@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.reply.Differences;
+import dev.switchyard.core.ledger.table.RowSpace;
+import dev.switchyard.core.ledger.table.Share;
+import dev.switchyard.core.ledger.table.SpillTable;
 import dev.switchyard.core.rows.LevelChange;
 import dev.switchyard.core.rows.RowKey;
 import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.spill.RunSet;
 import dev.switchyard.core.timeline.Bounds;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
@@ -24,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -156,6 +161,55 @@ class DifferencesTest {
                 .isOne();
     }
 
+    @ParameterizedTest
+    @CsvSource({"MIN, 2, 1", "MAX, 2, 1", "LATEST, 2, 1", "SUM, 2, 0", "LATEST, 1, 0"})
+    void noShareAllowsAPeakToLoseItsAmountFromTheSecondClusterVersionOn(
+            Aggregate aggregate, int clusterVersion, int forbidden) {
+        Bytes series = new RowKey("seats", aggregate, new TreeMap<>(), null).seriesOf("acme");
+        RowTable zero = new RowTable();
+        RowTable none = new RowTable();
+        zero.add(series.array(), series.offset(), series.length(), 1, new Amount().set(0, 0));
+        none.add(series.array(), series.offset(), series.length(), 1, new Amount().setAbsent());
+
+        Comparison found = Differences.between(new Window(60, 0), tolerant(clusterVersion), "v1", 62, none, zero, 1);
+
+        assertThat(found.differing()).isOne();
+        assertThat(found.forbidden()).isEqualTo(forbidden);
+    }
+
+    /** One row lies across many pages, and its missing members are all in the first few. */
+    @ParameterizedTest
+    @CsvSource({"2, 1000, 0", "2, 1001, 1001", "1, 1000, 1000"})
+    void aDistinctRowKeepsItsToleranceAmongAnyNumberOfOthers(int clusterVersion, int missing, int forbidden) {
+        RowSpace space = RowSpace.onHeap();
+        List<RunSet> sides = new ArrayList<>();
+        for (int first : List.of(missing, 0)) {
+            RowTable rows = new RowTable();
+            IntStream.range(first, 20_000).forEach(user -> addUser(rows, "acme", "u" + (100_000 + user)));
+            IntStream.range(0, 20_000).forEach(tenant -> addUser(rows, tenant + "x".repeat(700), "u"));
+            SpillTable table = space.shadowTable();
+            table.add(Share.all(rows.encode()));
+            sides.add(table.rows());
+        }
+
+        Comparison found = Differences.between(
+                new Window(60, 0), tolerant(clusterVersion), "v1", 62, sides.get(0), sides.get(1), 1);
+
+        assertThat(found.differing()).isEqualTo(missing);
+        assertThat(found.forbidden()).isEqualTo(forbidden);
+    }
+
+    private static Epoch tolerant(int clusterVersion) {
+        GuardTerms guard = new GuardTerms(2, "v2", "v1", 5, List.of());
+        return new Epoch(
+                2, 0, Map.of("v2", BucketSet.ALL), Map.of(), guard, null, null, clusterVersion, false, null, null);
+    }
+
+    private static void addUser(RowTable table, String tenant, String member) {
+        Bytes series = new RowKey("users", Aggregate.DISTINCT, new TreeMap<>(), member).seriesOf(tenant);
+        table.add(series.array(), series.offset(), series.length(), 1, new Amount().set(0, 0));
+    }
+
     /** Under the guard, and in shadow. The tolerance is for the other meters, and must not widen the bounds. */
     private static List<Integer> forbiddenUnderADiscount(String meter, RowTable base, RowTable candidate) {
         GuardTerms guard =
@@ -178,8 +232,7 @@ class DifferencesTest {
         Map.of("acme", members, "large", 1000).forEach((tenant, count) -> {
             for (int user = 0; user < count; user++) {
                 String member = (tenant.equals("acme") && user < respelled ? "U" : "u") + user;
-                Bytes series = new RowKey("users", Aggregate.DISTINCT, new TreeMap<>(), member).seriesOf(tenant);
-                table.add(series.array(), series.offset(), series.length(), 1, new Amount().set(0, 0));
+                addUser(table, tenant, member);
             }
         });
         return table;

@@ -4,10 +4,15 @@ import static dev.switchyard.simulator.TestBook.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentList;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.adjustment.Leeway;
+import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.List;
@@ -56,6 +61,29 @@ class AdjustmentBookTest {
         book.take(backfill(5, 1, row("a", Aggregate.SUM, 1), WHOLE));
 
         assertThat(book.open().adjustments().newest()).isEqualTo((1 << 20) + 1);
+    }
+
+    @Test
+    void aStepIsNotTakenIfAnotherHasUsedItsBucketsLeewaySinceItWasJudged() {
+        book.take(usingLeeway(0, 1));
+        book.take(usingLeeway(1, 1));
+        assertThat(book.shown(0, null)).hasSize(1);
+
+        book.take(usingLeeway(1, 2));
+
+        assertThat(book.shown(0, null)).hasSize(2);
+        assertThat(book.open().adjustments().leeway(HOUR, BucketSet.ALL))
+                .flatMap(used -> Row.merged(List.of(used.rows())))
+                .map(Row::count)
+                .containsExactly(2L);
+    }
+
+    private static List<AdjustmentSlice> usingLeeway(int log, long steps) {
+        Bytes rows = row("a", Aggregate.SUM, 1).encode();
+        var list = new AdjustmentList(
+                AdjustmentBlock.backfilled(HOUR, "v2", rows),
+                List.of(new Leeway(HOUR, Partitioner.bucket("a"), steps, rows)));
+        return AdjustmentSlice.cut(new AdjustmentSlice.Basis(log, 5, 5), steps, list, Bytes.EMPTY, 9);
     }
 
     private static List<AdjustmentSlice> backfill(long index, long attempt, RowTable rows, int sliceBytes) {

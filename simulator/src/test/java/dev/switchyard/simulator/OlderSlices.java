@@ -1,6 +1,7 @@
 package dev.switchyard.simulator;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentList;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.worker.Build;
@@ -27,7 +28,8 @@ final class OlderSlices {
     }
 
     static List<AdjustmentSlice> restating(long run, long seenPosition, List<AdjustmentBlock> blocks) {
-        Bytes list = AdjustmentBlock.inSlices(blocks, AdjustmentSlice.MAX_BYTES).get(0);
+        Bytes list =
+                new AdjustmentList(blocks).inSlices(AdjustmentSlice.MAX_BYTES).get(0);
         return List.of(new AdjustmentSlice(
                 new AdjustmentSlice.Basis(-1, seenPosition, 0), 7, 0, true, list, Bytes.EMPTY, run));
     }

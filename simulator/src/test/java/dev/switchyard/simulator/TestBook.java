@@ -1,6 +1,7 @@
 package dev.switchyard.simulator;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentList;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.core.block.EventRange;
@@ -100,7 +101,7 @@ final class TestBook {
                 .mapToInt(Draft::slices)
                 .sum();
         BucketSet changed = BucketSet.of(blocks.stream().mapToInt(AdjustmentBlock::bucket));
-        for (Iterator<Bytes> parts = AdjustmentBlock.inSlices(blocks, 16).iterator(); parts.hasNext(); slice++) {
+        for (Iterator<Bytes> parts = new AdjustmentList(blocks).inSlices(16).iterator(); parts.hasNext(); slice++) {
             Revise step = new Revise.Stage(draft, slice, parts.next().copy(), parts.hasNext() ? null : changed, 0);
             take(step);
             take(step);

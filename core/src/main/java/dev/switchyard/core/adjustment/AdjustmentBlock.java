@@ -28,7 +28,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,15 +96,6 @@ public record AdjustmentBlock(
         Map<Window, BucketSet> buckets = new TreeMap<>();
         bits.forEach((window, some) -> buckets.put(window, BucketSet.of(some.stream())));
         return buckets;
-    }
-
-    /** The bytes of a list, in at least one slice. */
-    public static List<Bytes> inSlices(List<AdjustmentBlock> blocks, int sliceBytes) {
-        Encoder all = new Encoder();
-        all.putList(blocks, block -> block.write(all));
-        return IntStream.iterate(0, from -> from < all.size(), from -> from + sliceBytes)
-                .mapToObj(from -> new Bytes(all.array(), from, Math.min(sliceBytes, all.size() - from)))
-                .toList();
     }
 
     private static Map<Integer, Encoder> byBucket(Bytes rows) {

@@ -35,6 +35,24 @@ public final class AdjustmentBook {
         }
     }
 
+    /** Adds a step's leeway to the account, and says so, unless another step has used some since this one was judged. */
+    public boolean use(List<Leeway> used) {
+        if (!used.stream().allMatch(each -> each.steps() == before(each).steps() + 1)) {
+            return false;
+        }
+        used.forEach(each -> store.put(
+                AdjustmentKeys.leeway(each.window(), each.bucket()),
+                before(each).plus(each).write(new Encoder()).bytes()));
+        return true;
+    }
+
+    private Leeway before(Leeway next) {
+        Bytes stored = store.get(AdjustmentKeys.leeway(next.window(), next.bucket()));
+        return stored.isEmpty()
+                ? new Leeway(next.window(), next.bucket(), 0, Bytes.EMPTY)
+                : Leeway.read(new Decoder(stored));
+    }
+
     /** Moves a log's cursor past the step that this slice has completed. */
     public void pass(AdjustmentSlice last) {
         int partition = last.basis().partition();
@@ -55,10 +73,8 @@ public final class AdjustmentBook {
     }
 
     /** The slice's whole list; empty until all of it is here. It also drops what abandoned attempts have left. */
-    public Optional<List<AdjustmentBlock>> assemble(AdjustmentSlice slice) {
-        return Optional.of(join(slice))
-                .filter(list -> !list.isEmpty())
-                .map(list -> new Decoder(list).getList(AdjustmentBlock::read));
+    public Optional<AdjustmentList> assemble(AdjustmentSlice slice) {
+        return Optional.of(join(slice)).filter(list -> !list.isEmpty()).map(AdjustmentList::decode);
     }
 
     private Bytes join(AdjustmentSlice slice) {

@@ -56,6 +56,11 @@ public final class AdjustmentKeys {
         return key('E', window.sizeS(), window.startS(), bucket);
     }
 
+    /** Holds a {@link Leeway}. */
+    static byte[] leeway(Window window, int bucket) {
+        return key('Y', window.sizeS(), window.startS(), bucket);
+    }
+
     /** Holds a slice of a draft's adjustments. */
     public static byte[] drafted(long draft, int slice) {
         return key('T', draft, slice);

@@ -68,7 +68,12 @@ public record AdjustmentSlice(
     /** At least one, as an empty list still moves a partition's cursor. */
     public static List<AdjustmentSlice> cut(
             Basis basis, long attempt, List<AdjustmentBlock> blocks, Bytes finding, int sliceBytes) {
-        List<Bytes> parts = AdjustmentBlock.inSlices(blocks, sliceBytes);
+        return cut(basis, attempt, new AdjustmentList(blocks), finding, sliceBytes);
+    }
+
+    public static List<AdjustmentSlice> cut(
+            Basis basis, long attempt, AdjustmentList list, Bytes finding, int sliceBytes) {
+        List<Bytes> parts = list.inSlices(sliceBytes);
         return IntStream.range(0, parts.size())
                 .mapToObj(i -> new AdjustmentSlice(basis, attempt, i, i == parts.size() - 1, parts.get(i), finding, 0))
                 .toList();

@@ -131,6 +131,15 @@ public record AdjustmentView(SortedStore store, long newest) {
         }
     }
 
+    /** Of the buckets that have used any, as the store has it now. */
+    public List<Leeway> leeway(Window window, BucketSet buckets) {
+        return buckets.stream()
+                .mapToObj(bucket -> store.get(AdjustmentKeys.leeway(window, bucket)))
+                .filter(stored -> !stored.isEmpty())
+                .map(stored -> Leeway.read(new Decoder(stored)))
+                .toList();
+    }
+
     private void visitListed(byte[] from, byte[] until, Predicate<AdjustmentBlock> visitor) {
         store.scan(from, until, listed -> {
             long position = AdjustmentKeys.number(listed);

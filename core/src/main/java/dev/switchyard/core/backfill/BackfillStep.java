@@ -1,11 +1,12 @@
 package dev.switchyard.core.backfill;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentList;
+import dev.switchyard.core.adjustment.Leeway;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.ledger.reply.Breach;
-import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.revision.AbsentOwners;
 import dev.switchyard.core.revision.BackfillStanding;
 import dev.switchyard.core.revision.Head;
@@ -24,6 +25,7 @@ import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
@@ -86,7 +88,11 @@ public final class BackfillStep {
     private boolean awaitsRecompute;
 
     private final long newestEpoch;
-    private final List<Mismatch> mismatches = new ArrayList<>();
+    /** Until the ledger keeps that account, no backfill gets any leeway. */
+    private final boolean grantsLeeway;
+
+    private final List<Leeway> leeway = new ArrayList<>();
+    private Bytes finding = Bytes.EMPTY;
 
     /**
      * @param routing every epoch, up to the log time of these events' acceptance
@@ -109,6 +115,7 @@ public final class BackfillStep {
         this.blocks = blocks;
         defined = new DefinedLevels(routing, settings);
         newestEpoch = routing.newestNumber();
+        grantsLeeway = routing.clusterVersion() >= ClusterVersion.SECOND;
         touched = touched(computed, standing.heads());
         this.routing = neededOf(routing, touched.keySet());
         touched.forEach((window, tenants) -> routing.at(window.startS())
@@ -288,15 +295,26 @@ public final class BackfillStep {
         }
     }
 
-    /** Once every part has been added. */
-    List<AdjustmentBlock> finish() {
+    /** Once every part has been added: by window, the rows that it cannot bill without their totals. */
+    Map<Window, Bytes> undecided() {
+        Map<Window, Bytes> undecided = new TreeMap<>();
+        billings.stream()
+                .filter(billing -> billing.guard != null)
+                .forEach(billing ->
+                        undecided.put(billing.window, guardedRows(billing).undecided()));
+        undecided.values().removeIf(Bytes::isEmpty);
+        return undecided;
+    }
+
+    /** @param soFar for each window that has {@link #undecided} rows */
+    AdjustmentList finish(Map<Window, WindowSoFar> soFar) {
         List<AdjustmentBlock> result = new ArrayList<>();
         for (Billing billing : billings) {
-            List<AdjustmentBlock> made = adjustmentsOf(billing);
+            List<AdjustmentBlock> made = adjustmentsOf(billing, soFar.getOrDefault(billing.window, WindowSoFar.EMPTY));
             result.addAll(made);
             result.addAll(dropped(billing, made));
         }
-        return result;
+        return new AdjustmentList(result, leeway);
     }
 
     /** A recompute must also find the backfills that made no row. */
@@ -308,33 +326,42 @@ public final class BackfillStep {
                 .toList();
     }
 
-    /** After {@link #finish}: where some owner's rows gave way to its base's. */
-    List<Mismatch> mismatches() {
-        return mismatches;
+    /** After {@link #finish}: what tells control of the first difference that a guard forbids; empty if there is none. */
+    Bytes finding() {
+        return finding;
     }
 
-    /** What tells control of one of them. */
-    Bytes finding(Mismatch mismatch, Comparison found) {
-        return Json.encode(new Breach(mismatch.guard().number(), newestEpoch, found));
-    }
-
-    private List<AdjustmentBlock> adjustmentsOf(Billing billing) {
-        RowTable own = rowsOf(billing, billing.biller);
+    private List<AdjustmentBlock> adjustmentsOf(Billing billing, WindowSoFar soFar) {
         GuardTerms guard = billing.guard;
         if (guard == null) {
-            return AdjustmentBlock.backfilled(billing.window, billing.biller.version, own.encode());
+            return AdjustmentBlock.backfilled(
+                    billing.window,
+                    billing.biller.version,
+                    rowsOf(billing, billing.biller).encode());
         }
-        RowTable base = rowsOf(billing, billing.parts().get(1));
-        Mismatch compared = new Mismatch(billing.window, routing.at(billing.window.startS()), guard, own, base);
-        if (compared.alone().forbidden() == 0) {
-            return AdjustmentBlock.backfilled(billing.window, billing.biller.version, own.encode());
+        GuardedRows both = guardedRows(billing);
+        GuardedRows.Verdict whole = both.onTopOf(soFar.totals(), soFar.leeway());
+        if (finding.isEmpty() && whole.found().forbidden() > 0) {
+            finding = Json.encode(new Breach(guard.number(), newestEpoch, whole.found()));
         }
-        mismatches.add(compared);
-        Predicate<String> exempt = guard.expectDiff()::contains;
-        List<AdjustmentBlock> both =
-                new ArrayList<>(AdjustmentBlock.backfilled(billing.window, guard.base(), only(exempt.negate(), base)));
-        both.addAll(AdjustmentBlock.backfilled(billing.window, billing.biller.version, only(exempt, own)));
-        return both;
+        GuardedRows.Verdict verdict = grantsLeeway ? whole : both.alone();
+        leeway.addAll(both.leewayUsed(verdict, soFar.leeway()));
+        Bytes billed = both.billed(verdict).encode();
+        List<AdjustmentBlock> made = new ArrayList<>(AdjustmentBlock.backfilled(
+                billing.window, guard.base(), RowReader.rowsWhere(verdict.ofBase(), billed)));
+        made.addAll(AdjustmentBlock.backfilled(
+                billing.window,
+                billing.biller.version,
+                RowReader.rowsWhere(verdict.ofBase().negate(), billed)));
+        return made;
+    }
+
+    private GuardedRows guardedRows(Billing billing) {
+        return new GuardedRows(
+                billing.window,
+                routing.at(billing.window.startS()),
+                rowsOf(billing, billing.biller),
+                rowsOf(billing, billing.parts().get(1)));
     }
 
     private RowTable rowsOf(Billing billing, Part part) {
@@ -343,9 +370,5 @@ public final class BackfillStep {
         own.addAll(RowReader.rowsWhere(
                 row -> billing.tenants.holds(row) && billing.rows.test(row), all == null ? Bytes.EMPTY : all.encode()));
         return own;
-    }
-
-    private static Bytes only(Predicate<String> meters, RowTable all) {
-        return RowReader.rowsWhere(row -> meters.test(row.meter()), all.encode());
     }
 }

@@ -1,6 +1,6 @@
 package dev.switchyard.core.backfill;
 
-import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentList;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillTrack;
@@ -8,7 +8,6 @@ import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.Dictionary;
 import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.block.EventRange;
-import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.revision.BackfillStanding;
@@ -20,6 +19,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -65,7 +65,7 @@ public final class Backfiller {
          * The window's adjusted totals so far, for the tenants and meters of those rows. Any that it leaves out count
          * as 0, which makes a guard stricter.
          */
-        void totals(Window window, Bytes rows, Consumer<Bytes> totals, Runnable failed);
+        void totals(Window window, Bytes rows, Consumer<WindowSoFar> totals, Runnable failed);
 
         /** The answer is how the partition stands afterwards. */
         void offer(AdjustmentSlice slice, Consumer<BackfillStanding> answer, Runnable failed);
@@ -241,7 +241,7 @@ public final class Backfiller {
             if (mostBytes < limits.rows / 2) {
                 share.turn.pace.grow(share.events);
             }
-            offer(step, share);
+            judge(step, share, step.undecided().entrySet().iterator(), new HashMap<>());
             return;
         }
         BackfillStep.Part part = parts.next();
@@ -269,7 +269,11 @@ public final class Backfiller {
                 && !standing.cursor().held().containsKey(bucket.getAsInt())
                 && !share.turn.isHeld()
                 && standing.cursor().held().size() < MOST_HELD) {
-            offer(share.turn, basis(share, BackfillTrack.hold(bucket.getAsInt()), Map.of()), List.of(), Bytes.EMPTY);
+            offer(
+                    share.turn,
+                    basis(share, BackfillTrack.hold(bucket.getAsInt()), Map.of()),
+                    new AdjustmentList(List.of()),
+                    Bytes.EMPTY);
         } else {
             askStanding(share.turn);
         }
@@ -295,42 +299,29 @@ public final class Backfiller {
                 partition, share.from, share.through, share.range, Head.newestNumber(standing.heads()), builds, track);
     }
 
-    private void offer(BackfillStep step, Share share) {
-        AdjustmentSlice.Basis basis = basis(share, share.turn.track, step.builds());
-        List<AdjustmentBlock> adjustments = step.finish();
-        judge(
-                share.turn,
-                step,
-                step.mismatches().iterator(),
-                finding -> offer(share.turn, basis, adjustments, finding));
-    }
-
-    /** Finds the first mismatch that counts against the candidate, if any does. The base bills them all. */
-    private void judge(Turn turn, BackfillStep step, Iterator<Mismatch> left, Consumer<Bytes> finding) {
-        if (!left.hasNext()) {
-            finding.accept(Bytes.EMPTY);
+    /** Reads the totals that the step's guards need, and then offers it. */
+    private void judge(
+            BackfillStep step,
+            Share share,
+            Iterator<Map.Entry<Window, Bytes>> undecided,
+            Map<Window, WindowSoFar> soFar) {
+        if (!undecided.hasNext()) {
+            AdjustmentList adjustments = step.finish(soFar);
+            offer(share.turn, basis(share, share.turn.track, step.builds()), adjustments, step.finding());
             return;
         }
-        Mismatch mismatch = left.next();
-        if (!mismatch.guard().allowsShares()) {
-            finding.accept(step.finding(mismatch, mismatch.alone()));
-            return;
-        }
+        Map.Entry<Window, Bytes> next = undecided.next();
         host.totals(
-                mismatch.window(),
-                mismatch.rows(),
+                next.getKey(),
+                next.getValue(),
                 totals -> {
-                    Comparison found = mismatch.onTopOf(totals);
-                    if (found.forbidden() > 0) {
-                        finding.accept(step.finding(mismatch, found));
-                    } else {
-                        judge(turn, step, left, finding);
-                    }
+                    soFar.put(next.getKey(), totals);
+                    judge(step, share, undecided, soFar);
                 },
-                () -> fail(turn));
+                () -> fail(share.turn));
     }
 
-    private void offer(Turn turn, AdjustmentSlice.Basis basis, List<AdjustmentBlock> adjustments, Bytes finding) {
+    private void offer(Turn turn, AdjustmentSlice.Basis basis, AdjustmentList adjustments, Bytes finding) {
         offer(
                 turn,
                 AdjustmentSlice.cut(basis, host.newAttempt(), adjustments, finding, limits.slice)

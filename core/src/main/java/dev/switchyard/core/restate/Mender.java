@@ -76,20 +76,26 @@ public final class Mender {
         Map<String, Build> deployed = node.builds();
         List<Recount> recounts = new ArrayList<>();
         for (Recompute.Share share : order.menders(deployed, node.timeline().routing())) {
-            Build build = deployed.get(share.version());
-            if (build == null) {
-                throw Obstacle.refused(share.version() + " is retired");
-            }
-            recounts.add(new Recount(
+            Recount recount = new Recount(
                     node,
                     List.of(window.sizeS()),
                     share.version(),
-                    build,
+                    buildOf(share.version(), deployed),
                     true,
-                    row -> tenants.holds(row) && share.meters().test(row.meter())));
+                    row -> tenants.holds(row) && share.meters().test(row.meter()));
+            String judge = share.judge();
+            recounts.add(judge == null ? recount : recount.guardedBy(buildOf(judge, deployed)));
         }
         recounts.forEach(recount -> recount.requirePossible(window, cut));
         new Reconciler(node, order.cells(), recounts, null).run();
+    }
+
+    private static Build buildOf(String version, Map<String, Build> deployed) {
+        Build build = deployed.get(version);
+        if (build == null) {
+            throw Obstacle.refused(version + " is retired");
+        }
+        return build;
     }
 
     /** Releases up to 0.4 kept none for their heads. One that is gone is refused, and its backfills then wait for an operator. */

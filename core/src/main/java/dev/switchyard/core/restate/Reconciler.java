@@ -1,6 +1,7 @@
 package dev.switchyard.core.restate;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentList;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.revision.Cells;
 import dev.switchyard.core.revision.Cut;
@@ -38,7 +39,7 @@ final class Reconciler {
         this.node = node;
         this.recounts = recounts;
         Map<String, String> builds = new TreeMap<>();
-        recounts.forEach(each -> builds.put(each.version, each.build.id()));
+        recounts.forEach(each -> builds.putAll(each.builds()));
         plan = new Revise.Begin(node.newId(), cells, builds, asked);
     }
 
@@ -109,7 +110,8 @@ final class Reconciler {
         for (int first = 0; first == 0 || first < blocks.size(); first += most) {
             List<AdjustmentBlock> some = blocks.subList(first, Math.min(blocks.size(), first + most));
             BucketSet changed = BucketSet.of(some.stream().mapToInt(AdjustmentBlock::bucket));
-            for (Iterator<Bytes> parts = AdjustmentBlock.inSlices(some, AdjustmentSlice.MAX_BYTES)
+            for (Iterator<Bytes> parts = new AdjustmentList(some)
+                            .inSlices(AdjustmentSlice.MAX_BYTES)
                             .iterator();
                     parts.hasNext(); ) {
                 byte[] part = parts.next().copy();

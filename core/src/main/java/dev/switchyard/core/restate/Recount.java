@@ -1,6 +1,7 @@
 package dev.switchyard.core.restate;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.backfill.GuardedRows;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
@@ -14,6 +15,7 @@ import dev.switchyard.core.rows.RowState;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.rows.WindowTables;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.job.Aggregate;
@@ -27,6 +29,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ObjIntConsumer;
@@ -34,6 +37,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds how some sealed windows, computed again by one build, differ from their adjusted totals. Rows and adjustments from a
@@ -55,10 +59,11 @@ final class Recount {
     private final RestateHost node;
     private final Settings settings;
     private final List<Long> sizesS;
-    final String version;
-    final Build build;
+    private final String version;
+    private final Build build;
     private final boolean onlyBackfills;
     private final Predicate<RowReader> included;
+    private @Nullable Build base;
     private final Map<Window, Origin> origins = new HashMap<>();
     private final Set<Window> restored = new HashSet<>();
     private final Set<Window> incomplete = new HashSet<>();
@@ -83,6 +88,19 @@ final class Recount {
         this.version = version;
         this.build = build;
         settings = node.settings();
+    }
+
+    /** Has the base of its windows' guard compute them too, and bill the rows that {@link GuardedRows} gives it. */
+    Recount guardedBy(Build guardsBase) {
+        base = guardsBase;
+        return this;
+    }
+
+    /** By version, the ids of the builds that compute it. */
+    Map<String, String> builds() {
+        return base == null
+                ? Map.of(version, build.id())
+                : Map.of(version, build.id(), Build.versionOf(base.id()), base.id());
     }
 
     /** Refuses unless the logs hold the events of the span, and its windows have sealed. */
@@ -168,7 +186,7 @@ final class Recount {
 
     /** Throws {@link RestateHost.TooLarge} if the piece does not fit. */
     Found differences(Piece piece, Cut cut) {
-        Supplier<WindowTables> replay = computeAgain(piece, cut);
+        Supplier<WindowTables> replay = computeAgain(version, build, piece, cut);
         Map<Window, List<AdjustmentBlock>> earlier;
         WindowTables again;
         try {
@@ -177,7 +195,12 @@ final class Recount {
         } finally {
             again = replay.get(); // Even if the piece is too large, or the replays of its halves would pile up.
         }
-        double fill = (double) again.memoryBytes() / node.limits().pieceBytes();
+        String baseVersion = base == null ? version : Build.versionOf(base.id());
+        WindowTables ofBase = base == null
+                ? again
+                : computeAgain(baseVersion, base, piece, cut).get();
+        double fill = (double) Math.max(again.memoryBytes(), ofBase.memoryBytes())
+                / node.limits().pieceBytes();
         Found found = new Found(new ArrayList<>(), new TreeSet<>(), new HashMap<>(), fill);
         long bytes = 0;
         for (long sizeS : sizesS) {
@@ -195,27 +218,49 @@ final class Recount {
                             blocks, cut.inheritedPosition(), ofParts(window, piece, cut.inheritedPosition()));
                 }
                 RowTable adjusted = adjusted(rows, blocks, Long.MAX_VALUE);
-                RowTable wanted = wanted(
-                        onlyBackfills || restored.contains(window) ? rows : List.of(),
-                        blocks,
-                        cut.inheritedPosition(),
-                        again.of(window));
+                List<Bytes> kept = onlyBackfills || restored.contains(window) ? rows : List.of();
+                RowTable billed = again.of(window);
+                Predicate<RowReader> byBase = row -> false;
+                if (base != null) {
+                    GuardedRows both = guardedRows(window, piece, billed, ofBase.of(window));
+                    GuardedRows.Verdict verdict = both.onTopOf(
+                            adjusted(kept, blocks, cut.inheritedPosition()).encode(), List.of());
+                    billed = both.billed(verdict);
+                    byBase = verdict.ofBase();
+                }
+                RowTable wanted = wanted(kept, blocks, cut.inheritedPosition(), billed);
                 Bytes changed = RowReader.rowsWhere(included, RowDifference.between(adjusted, wanted));
                 if (piece.rows.cutsMeters() && piece.rows.distinctMeters() == null) {
                     changed = withoutMembers(changed, found.cutMeters);
                 } else if (piece.rows.cutsMeters()) {
                     found.members.put(window, countMembers(wanted));
                 }
-                for (AdjustmentBlock block : AdjustmentBlock.restated(window, version, changed, wanted)) {
-                    found.blocks.add(block);
-                    bytes += block.bytes();
-                }
+                List<AdjustmentBlock> made = new ArrayList<>(AdjustmentBlock.restated(
+                        window, version, RowReader.rowsWhere(byBase.negate(), changed), wanted));
+                made.addAll(
+                        AdjustmentBlock.restated(window, baseVersion, RowReader.rowsWhere(byBase, changed), wanted));
+                found.blocks.addAll(made);
+                bytes += made.stream().mapToLong(AdjustmentBlock::bytes).sum();
                 if (bytes > node.limits().pieceBytes()) {
                     throw new RestateHost.TooLarge();
                 }
             }
         }
         return found;
+    }
+
+    /** Some of a distinct row's members say nothing certain of the whole. */
+    private GuardedRows guardedRows(Window window, Piece piece, RowTable own, RowTable ofBase) {
+        Epoch epoch = node.timeline().routing().at(window.startS());
+        List<String> exempt = Objects.requireNonNull(epoch.guard()).expectDiff();
+        Predicate<RowReader> cut = row -> row.aggregate() == Aggregate.DISTINCT && !exempt.contains(row.meter());
+        if (piece.rows.cutsMeters()
+                && piece.rows.distinctMeters() != null
+                && !RowReader.rowsWhere(cut, RowDifference.between(own, ofBase)).isEmpty()) {
+            throw Obstacle.refused("a distinct row of " + window
+                    + " has too many members for its guard to compare; use a larger heap");
+        }
+        return new GuardedRows(window, epoch, own, ofBase);
     }
 
     private static boolean hasInherited(List<AdjustmentBlock> blocks, long inheritedPosition) {
@@ -307,10 +352,10 @@ final class Recount {
     }
 
     /** With just the backfilled events that the cut's adjustments hold, so that both sides count the same events. */
-    private Supplier<WindowTables> computeAgain(Piece piece, Cut cut) {
+    private Supplier<WindowTables> computeAgain(String name, Build code, Piece piece, Cut cut) {
         return node.startReplay(
-                version,
-                build,
+                name,
+                code,
                 cut.cursors().stream()
                         .map(cursor -> new Task.Scope(piece.span, piece.buckets, cursor, onlyBackfills))
                         .toList(),

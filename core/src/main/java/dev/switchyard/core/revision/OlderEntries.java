@@ -3,6 +3,7 @@ package dev.switchyard.core.revision;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentBook;
 import dev.switchyard.core.adjustment.AdjustmentKeys;
+import dev.switchyard.core.adjustment.AdjustmentList;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.job.Aggregate;
@@ -104,7 +105,8 @@ final class OlderEntries {
 
     private void restate(AdjustmentSlice slice) {
         long before = adjustments.view().newest();
-        for (AdjustmentBlock block : adjustments.assemble(slice).orElse(List.of())) {
+        for (AdjustmentBlock block :
+                adjustments.assemble(slice).map(AdjustmentList::blocks).orElse(List.of())) {
             if (!isOvertaken(block, slice.basis().from())) {
                 adjustments.add(
                         block,

@@ -23,8 +23,19 @@ public record Recompute(
         String version,
         @Nullable String build,
         @Nullable String like) {
-    /** A version, and the meters that it computes. */
-    public record Share(String version, Predicate<String> meters) {}
+    /**
+     * A version, and the meters that it computes.
+     *
+     * @param judge the guard's base, if that computes them too, and bills the rows that differ too much
+     */
+    public record Share(
+            String version,
+            Predicate<String> meters,
+            @Nullable String judge) {
+        Share(String version, Predicate<String> meters) {
+            this(version, meters, null);
+        }
+    }
 
     /**
      * Who is to compute the backfills of the window that starts then. No guard sees that, so in a guarded window the base computes all that must match it. No
@@ -38,9 +49,13 @@ public record Recompute(
         if (guard == null || !guard.candidate().equals(version)) {
             return List.of(new Share(own, meter -> true));
         }
+        String candidate = keptOwn ? version : own;
+        if (guard.allowsShares() && !candidate.equals(guard.base())) {
+            return List.of(new Share(candidate, meter -> true, guard.base()));
+        }
         Predicate<String> exempt = guard.expectDiff()::contains;
         Share base = new Share(guard.base(), exempt.negate());
-        return guard.expectDiff().isEmpty() ? List.of(base) : List.of(base, new Share(keptOwn ? version : own, exempt));
+        return guard.expectDiff().isEmpty() ? List.of(base) : List.of(base, new Share(candidate, exempt));
     }
 
     /** A version with the recompute's code if there still is one, and else the one that a new backfill would go to. */

@@ -2,6 +2,7 @@ package dev.switchyard.core.revision;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentBook;
+import dev.switchyard.core.adjustment.AdjustmentList;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.adjustment.SortedStore;
@@ -62,11 +63,12 @@ public final class RevisionBook {
             olderEntries.take(slice);
         } else if (!drafts.isPublishing()
                 && new BackfillStanding(adjustments.view().cursor(basis.partition()), heads()).takes(basis)) {
-            adjustments.assemble(slice).ifPresent(blocks -> backfill(slice, blocks));
+            adjustments.assemble(slice).ifPresent(list -> backfill(slice, list));
         }
     }
 
-    private void backfill(AdjustmentSlice last, List<AdjustmentBlock> blocks) {
+    private void backfill(AdjustmentSlice last, AdjustmentList list) {
+        List<AdjustmentBlock> blocks = list.blocks();
         if (!ledger.routing().get().hasLevels()
                 && blocks.stream().anyMatch(block -> LevelTotals.hasLevel(block.rows()))) {
             return; // The epoch with the first build's levels is on its way, and until then no read would fold them.
@@ -78,6 +80,9 @@ public final class RevisionBook {
                 return;
             }
             drafts.overtake(cells);
+        }
+        if (!adjustments.use(list.leeway())) {
+            return;
         }
         blocks.forEach(block -> adjustments.add(
                 block, ledger.timeS().getAsLong(), ledger.leastPosition().getAsLong()));

@@ -512,7 +512,7 @@ class BackfillerTest implements Backfiller.Host {
     }
 
     @Override
-    public void totals(Window window, Bytes rows, Consumer<Bytes> totals, Runnable failed) {
+    public void totals(Window window, Bytes rows, Consumer<WindowSoFar> totals, Runnable failed) {
         throw new AssertionError("no window here has a guard");
     }
 

@@ -1,5 +1,6 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.core.backfill.WindowSoFar;
 import dev.switchyard.core.feed.CommitLine;
 import dev.switchyard.core.feed.CommitLine.Subscriber;
 import dev.switchyard.core.ledger.Cursors;
@@ -67,8 +68,8 @@ public final class CommitSender implements AutoCloseable {
     }
 
     /** See {@link TotalsSoFar}. */
-    public CompletableFuture<Bytes> totalsSoFar(long smallestS, Window window, Bytes rows) {
-        return TotalsSoFar.read(ledger, smallestS, window, rows);
+    public CompletableFuture<WindowSoFar> totalsSoFar(long smallestS, Window window, Bytes rows, boolean withLeeway) {
+        return TotalsSoFar.read(ledger, smallestS, window, rows, withLeeway);
     }
 
     /** While it has none, workers must not be fed. */

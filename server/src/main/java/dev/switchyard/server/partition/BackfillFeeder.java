@@ -5,6 +5,7 @@ import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
 import dev.switchyard.core.backfill.WaitingBackfills;
+import dev.switchyard.core.backfill.WindowSoFar;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.revision.BackfillStanding;
 import dev.switchyard.core.revision.Head;
@@ -14,6 +15,7 @@ import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.runtime.Loop;
@@ -211,8 +213,13 @@ final class BackfillFeeder implements Backfiller.Host {
     }
 
     @Override
-    public void totals(Window window, Bytes rows, Consumer<Bytes> totals, Runnable failed) {
-        deliver(task(RECORD), node.sender().totalsSoFar(node.settings().smallestS(), window, rows), totals, failed);
+    public void totals(Window window, Bytes rows, Consumer<WindowSoFar> totals, Runnable failed) {
+        boolean withLeeway = timeline().routing().clusterVersion() >= ClusterVersion.SECOND;
+        deliver(
+                task(RECORD),
+                node.sender().totalsSoFar(node.settings().smallestS(), window, rows, withLeeway),
+                totals,
+                failed);
     }
 
     @Override

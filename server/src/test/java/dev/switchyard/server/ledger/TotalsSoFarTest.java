@@ -36,7 +36,8 @@ class TotalsSoFarTest {
                                 : new AdjustmentSpan.Page(
                                         AdjustmentBlock.backfilled(HOUR, "v1", row("calls", 5)), 1, false)));
 
-        Bytes totals = TotalsSoFar.read(ledger, 60, HOUR, row("calls", 7)).join();
+        Bytes totals =
+                TotalsSoFar.read(ledger, 60, HOUR, row("calls", 7), true).join().totals();
 
         assertThat(Row.merged(List.of(totals)))
                 .extracting(Row::meter, row -> row.value().intValueExact())

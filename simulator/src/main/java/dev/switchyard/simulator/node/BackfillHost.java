@@ -5,12 +5,12 @@ import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
 import dev.switchyard.core.backfill.WaitingBackfills;
+import dev.switchyard.core.backfill.WindowSoFar;
 import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.revision.BackfillStanding;
 import dev.switchyard.core.rows.Commit;
-import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.CommitCheck;
@@ -19,7 +19,11 @@ import dev.switchyard.job.Job;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.server.ledger.RemoteLedger;
+import dev.switchyard.server.ledger.TotalsSoFar;
+import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -152,21 +156,15 @@ final class BackfillHost implements Backfiller.Host {
         }
     }
 
-    /** Only the rows of a final window, and without their adjustments. */
     @Override
-    public void totals(Window window, Bytes rows, Consumer<Bytes> totals, Runnable failed) {
-        RowReader first = new RowReader(rows);
-        first.next();
-        node.cluster.askLedger(
-                node.machine,
-                node.cluster.charter.settings().ledgerOf(first.bucket()),
-                LedgerReplica.Question.of(reads -> reads.window(window, null).blocks()),
-                blocks -> {
-                    Encoder all = new Encoder();
-                    blocks.forEach(all::putRaw);
-                    totals.accept(all.bytes());
-                },
-                failed);
+    public void totals(Window window, Bytes rows, Consumer<WindowSoFar> totals, Runnable failed) {
+        Settings settings = node.cluster.charter.settings();
+        NoThreads atOnce = new NoThreads(Runnable::run);
+        RemoteLedger ledger =
+                new RemoteLedger(settings, new Calls(node.cluster, node.machine), new Readers(atOnce, atOnce));
+        var unused = TotalsSoFar.read(ledger, settings.smallestS(), window, rows, true)
+                .whenComplete((found, failure) ->
+                        node.machine.after(0, failure == null ? () -> totals.accept(found) : failed));
     }
 
     @Override

@@ -50,7 +50,7 @@ final class RetirementCheck {
             Routing routing, String version, Map<String, Build> deployed, LedgerSummary ledger) {
         return ledger.toMend().stream()
                 .filter(order -> order.menders(deployed, routing).stream()
-                        .anyMatch(share -> share.version().equals(version)))
+                        .anyMatch(share -> share.version().equals(version) || version.equals(share.judge())))
                 .map(order ->
                         "%s has yet to restate the backfills of the recomputed window %s; try again once that has sealed and they are done"
                                 .formatted(version, order.target().span()))

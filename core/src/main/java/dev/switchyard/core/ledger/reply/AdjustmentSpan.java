@@ -1,7 +1,9 @@
 package dev.switchyard.core.ledger.reply;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentView;
+import dev.switchyard.core.adjustment.Leeway;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * window and then by position.
  *
  * @param after where the page before ended; null for the first
+ * @param withLeeway whether the first page also has that of the first window
  */
 public record AdjustmentSpan(
         Window first,
@@ -29,23 +32,33 @@ public record AdjustmentSpan(
         Selection rows,
 
         long throughPosition,
-        @Nullable Place after) {
+        @Nullable Place after,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withLeeway) {
+    public AdjustmentSpan(Window first, long untilS, Selection rows, long throughPosition, @Nullable Place after) {
+        this(first, untilS, rows, throughPosition, after, false);
+    }
+
     public record Place(int bucket, Window window, long position) {}
 
     /**
      * @param throughPosition the newest that this page took into account, and that the later ones must
      * @param more whether another page may follow
      */
-    public record Page(List<AdjustmentBlock> blocks, long throughPosition, boolean more) {
+    public record Page(List<AdjustmentBlock> blocks, long throughPosition, boolean more, List<Leeway> leeway) {
+        public Page(List<AdjustmentBlock> blocks, long throughPosition, boolean more) {
+            this(blocks, throughPosition, more, List.of());
+        }
+
         public Bytes encode() {
             Encoder out = new Encoder();
             out.putList(blocks, block -> block.write(out));
-            return out.putVarint(throughPosition).putBoolean(more).bytes();
+            return Leeway.writeAll(leeway, out.putVarint(throughPosition).putBoolean(more))
+                    .bytes();
         }
 
         public static Page decode(Bytes bytes) {
             Decoder in = new Decoder(bytes);
-            return new Page(in.getList(AdjustmentBlock::read), in.getVarint(), in.getBoolean());
+            return new Page(in.getList(AdjustmentBlock::read), in.getVarint(), in.getBoolean(), Leeway.readAll(in));
         }
     }
 
@@ -91,6 +104,7 @@ public record AdjustmentSpan(
                 view.visit(after.window, after.position, untilS, bucket, gather);
             }
         });
-        return new Page(found, view.newest(), !hasRoom.getAsBoolean());
+        List<Leeway> leeway = withLeeway ? view.leeway(first, BucketSet.of(buckets())) : List.of();
+        return new Page(found, view.newest(), !hasRoom.getAsBoolean(), leeway);
     }
 }

@@ -12,10 +12,12 @@ import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
 import java.math.MathContext;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,6 +26,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Compares the owners' rows of a window with another computation of it, for shadows and audits. */
@@ -46,14 +50,18 @@ public final class Differences {
     private final String version;
     private final int limit;
     private final PriorityQueue<Comparison.Difference> largest = new PriorityQueue<>(BY_SIZE);
-    private final DistinctRows distinct = new DistinctRows();
+    private final int clusterVersion;
+    private final DistinctRows distinct;
+    private ObjIntConsumer<RowTable> onForbidden = (table, row) -> {};
     private int rows;
     private int shared;
     private int differing;
     private int forbidden;
     private double largestShare;
 
-    private Differences(Epoch epoch, String version, int limit) {
+    private Differences(Epoch epoch, String version, int limit, int clusterVersion) {
+        this.clusterVersion = clusterVersion;
+        distinct = new DistinctRows(clusterVersion);
         this.version = version;
         this.epoch = epoch;
         this.limit = limit;
@@ -62,22 +70,39 @@ public final class Differences {
     /** Both tables hold only the buckets to compare. It lists at most {@code limit} differences. */
     public static Comparison between(
             Window window, Epoch epoch, String version, long asOfS, RowTable owners, RowTable other, int limit) {
-        Differences found = new Differences(epoch, version, limit);
-        if (found.hasTolerance()) {
-            found.distinct.add(owners, other);
-        }
-        found.compare(owners, other);
+        Differences found = new Differences(epoch, version, limit, epoch.clusterVersion());
+        found.compare(pages -> pages.accept(owners, other));
         return found.result(window, asOfS);
+    }
+
+    /**
+     * Of a guard's two sides, by the newest rules. So its result must be logged, and not worked out by each replica.
+     *
+     * @param forbidden hears each such row, as it is {@linkplain #judgedAs judged}
+     */
+    public static Comparison underGuard(
+            Window window, Epoch epoch, RowTable candidate, RowTable base, Consumer<ByteBuffer> forbidden) {
+        Differences found =
+                new Differences(epoch, Objects.requireNonNull(epoch.guard()).base(), 1, ClusterVersion.NEWEST);
+        found.onForbidden =
+                (table, row) -> forbidden.accept(judgedAs(table.series(row).getString(), table.key(row)));
+        found.compare(pages -> pages.accept(candidate, base));
+        return found.result(window, 0);
+    }
+
+    /** The same for the stored rows that a guard judges together, which are the members of one distinct row. */
+    public static ByteBuffer judgedAs(String tenant, RowKey key) {
+        RowKey whole = key.aggregate() == Aggregate.DISTINCT
+                ? new RowKey(key.meter(), key.aggregate(), key.dimensions(), null)
+                : key;
+        return ByteBuffer.wrap(whole.seriesOf(tenant).copy());
     }
 
     /** The same for any number of rows, of which it holds about a page at a time. */
     public static Comparison between(
             Window window, Epoch epoch, String version, long asOfS, Rows owners, Rows other, int limit) {
-        Differences found = new Differences(epoch, version, limit);
-        if (found.hasTolerance()) {
-            forEachPage(owners, other, found.distinct::add);
-        }
-        forEachPage(owners, other, found::compare);
+        Differences found = new Differences(epoch, version, limit, epoch.clusterVersion());
+        found.compare(pages -> forEachPage(owners, other, pages));
         return found.result(window, asOfS);
     }
 
@@ -109,7 +134,17 @@ public final class Differences {
         return table;
     }
 
-    private void compare(RowTable owners, RowTable other) {
+    private void compare(Consumer<BiConsumer<RowTable, RowTable>> pages) {
+        if (hasTolerance()) {
+            pages.accept(distinct::survey);
+        }
+        pages.accept(this::comparePage);
+    }
+
+    private void comparePage(RowTable owners, RowTable other) {
+        if (hasTolerance()) {
+            distinct.turnTo(owners, other);
+        }
         shared = 0;
         owners.forEach(row -> compare(owners, row, other, other.find(owners, row)));
         other.forEach(row -> {
@@ -189,13 +224,13 @@ public final class Differences {
             allowed = areWithin(bounds, ownerCount, otherCount)
                     && (whole == null ? areWithin(bounds, ownerSum, otherSum) : areWithin(bounds, whole));
         }
-        // No share measures a change of a level that one side lacks: a missed stop bills for ever.
-        if (guard != null
-                && (ownerRow == RowTable.ABSENT || otherRow == RowTable.ABSENT)
-                && changesLevel(table.key(row))) {
+        if (guard != null && allowed && isBeyondShares(table.key(row), ownerState, otherState)) {
             allowed = guard.expectDiff().contains(table.key(row).meter());
         }
-        forbidden += allowed ? 0 : 1;
+        if (!allowed) {
+            forbidden++;
+            onForbidden.accept(table, row);
+        }
         Comparison.Difference least = largest.size() < limit ? null : largest.peek();
         if (least != null
                 && (allowed != least.allowed()
@@ -220,8 +255,21 @@ public final class Differences {
         }
     }
 
-    private static boolean changesLevel(RowKey key) {
-        return key.aggregate() == Aggregate.LEVEL && key.member() != null;
+    /**
+     * No share measures what only one side has. A level whose stop is missed bills for ever, and a period passes over a row
+     * with no amount, and takes another window's.
+     */
+    private boolean isBeyondShares(RowKey key, RowState one, RowState other) {
+        boolean lacksAmount = clusterVersion >= ClusterVersion.SECOND && hasAmount(one) != hasAmount(other);
+        return switch (key.aggregate()) {
+            case SUM, DISTINCT -> false;
+            case MAX, MIN, LATEST -> lacksAmount;
+            case LEVEL -> key.member() != null && (lacksAmount || one.count() == 0 || other.count() == 0);
+        };
+    }
+
+    private static boolean hasAmount(RowState state) {
+        return state.count() > state.withoutValue();
     }
 
     private boolean areWithin(Bounds bounds, BigDecimal owners, BigDecimal other) {

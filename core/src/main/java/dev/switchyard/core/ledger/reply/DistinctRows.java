@@ -1,19 +1,19 @@
 package dev.switchyard.core.ledger.reply;
 
-import dev.switchyard.core.rows.RowKey;
 import dev.switchyard.core.rows.RowState;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.job.Aggregate;
-import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Both sides' distinct rows as readers see them, which is what a tolerance is about. Tables hold a row for each member. */
 final class DistinctRows {
-    /** Past this it forgets them all, whatever order they came in, and members are compared one by one. */
-    private static final long MAX_BYTES = 16 << 20;
+    /** Up to release 0.5 it forgot them all past this, and members were compared one by one. */
+    private static final long OLDER_MAX_BYTES = 16 << 20;
 
     private static final int ENTRY_BYTES = 200;
 
@@ -32,44 +32,66 @@ final class DistinctRows {
         }
     }
 
-    private final Map<ByteBuffer, Pair> pairs = new HashMap<>();
+    private final long maxBytes;
+    /** A page has all of a bucket, or a sorted part of it, so only the rows at its two ends can be among these. */
+    private final Map<ByteBuffer, Pair> acrossPages = new HashMap<>();
+
+    private Map<ByteBuffer, Pair> page = new HashMap<>();
     private long bytes;
 
-    /** A member that both sides have must be in the same call for both. */
-    void add(RowTable owners, RowTable other) {
-        owners.forEach(row -> add(owners, row, other, true));
-        other.forEach(row -> add(other, row, owners, false));
+    DistinctRows(int clusterVersion) {
+        maxBytes = clusterVersion < ClusterVersion.SECOND ? OLDER_MAX_BYTES : Long.MAX_VALUE;
+    }
+
+    /** Takes every page in order, before any is compared. A member that both sides have must be in the same page for both. */
+    void survey(RowTable owners, RowTable other) {
+        Map<ByteBuffer, Pair> before = page;
+        read(owners, other, name -> {
+            Pair begun = before.get(name);
+            if (begun != null) {
+                acrossPages.put(name, begun);
+                return begun;
+            }
+            bytes += name.capacity() + ENTRY_BYTES;
+            return new Pair(new Side(), new Side());
+        });
+    }
+
+    /** Takes the page that is compared next. */
+    void turnTo(RowTable owners, RowTable other) {
+        read(owners, other, name -> new Pair(new Side(), new Side()));
     }
 
     /** Null unless it knows the row that this stored one is a part of. */
     @Nullable
     Pair around(RowTable table, int row) {
-        return pairs.isEmpty() || table.aggregate(row) != Aggregate.DISTINCT ? null : pairs.get(nameOf(table, row));
+        if (page.isEmpty() || bytes > maxBytes || table.aggregate(row) != Aggregate.DISTINCT) {
+            return null;
+        }
+        ByteBuffer name = nameOf(table, row);
+        return acrossPages.getOrDefault(name, page.get(name));
     }
 
-    private void add(RowTable table, int row, RowTable opposite, boolean ofOwners) {
-        if (bytes > MAX_BYTES || table.aggregate(row) != Aggregate.DISTINCT) {
+    private void read(RowTable owners, RowTable other, Function<ByteBuffer, Pair> soFar) {
+        page = new HashMap<>();
+        owners.forEach(row -> add(owners, row, other, soFar, Pair::owners));
+        other.forEach(row -> add(other, row, owners, soFar, Pair::other));
+    }
+
+    private void add(
+            RowTable table, int row, RowTable opposite, Function<ByteBuffer, Pair> soFar, Function<Pair, Side> sideOf) {
+        if (table.aggregate(row) != Aggregate.DISTINCT) {
             return;
         }
-        Pair pair = pairs.computeIfAbsent(nameOf(table, row), name -> {
-            bytes += name.capacity() + ENTRY_BYTES;
-            return new Pair(new Side(), new Side());
-        });
         RowState state = table.state(row);
-        Side side = ofOwners ? pair.owners : pair.other;
+        Side side = sideOf.apply(page.computeIfAbsent(nameOf(table, row), soFar));
         side.count += state.count();
         long member = Long.signum(state.count() - state.withoutValue());
         side.members += member;
         side.alone += opposite.find(table, row) == RowTable.ABSENT ? member : 0;
-        if (bytes > MAX_BYTES) {
-            pairs.clear();
-        }
     }
 
     private static ByteBuffer nameOf(RowTable table, int row) {
-        RowKey key = table.key(row);
-        Bytes name = new RowKey(key.meter(), key.aggregate(), key.dimensions(), null)
-                .seriesOf(table.series(row).getString());
-        return ByteBuffer.wrap(name.copy());
+        return Differences.judgedAs(table.series(row).getString(), table.key(row));
     }
 }

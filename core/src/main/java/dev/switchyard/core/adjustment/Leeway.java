@@ -1,0 +1,48 @@
+package dev.switchyard.core.adjustment;
+
+import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Window;
+import java.util.List;
+
+/**
+ * What one bucket's backfills have used of a guarded window's tolerance. Without this account each could use all of it again.
+ *
+ * @param steps how many backfill steps have added to it, so that two logs cannot both use what is left
+ * @param rows what must be added to the adjusted rows to get those that the base would have billed
+ */
+public record Leeway(Window window, int bucket, long steps, Bytes rows) {
+    /** With what the next step has used. */
+    Leeway plus(Leeway next) {
+        RowTable sum = new RowTable();
+        sum.addAll(rows);
+        sum.addAll(next.rows);
+        return new Leeway(window, bucket, next.steps, sum.encode());
+    }
+
+    /** At the end of a message. None take no bytes, as in release 0.5. */
+    public static Encoder writeAll(List<Leeway> all, Encoder out) {
+        if (!all.isEmpty()) {
+            out.putList(all, each -> each.write(out));
+        }
+        return out;
+    }
+
+    public static List<Leeway> readAll(Decoder in) {
+        return in.hasMore() ? in.getList(Leeway::read) : List.of();
+    }
+
+    Encoder write(Encoder out) {
+        return out.putVarint(window.sizeS())
+                .putSigned(window.startS())
+                .putVarint(bucket)
+                .putVarint(steps)
+                .putBytes(rows);
+    }
+
+    static Leeway read(Decoder in) {
+        return new Leeway(new Window(in.getVarint(), in.getSigned()), in.getInt(), in.getVarint(), in.getBytes());
+    }
+}

@@ -1,0 +1,128 @@
+package dev.switchyard.core.backfill;
+
+import dev.switchyard.core.adjustment.Leeway;
+import dev.switchyard.core.ledger.reply.Comparison;
+import dev.switchyard.core.ledger.reply.Differences;
+import dev.switchyard.core.rows.RowDifference;
+import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Window;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The one rule for who bills the backfills of a guarded window: the owner, but for each row in which it differs from the base by
+ * more than the guard allows. No row's verdict depends on another row.
+ */
+public final class GuardedRows {
+    /**
+     * @param ofBase whether the base bills a row
+     * @param found what counts against the candidate, if it has forbidden rows
+     */
+    public record Verdict(Predicate<RowReader> ofBase, Comparison found) {}
+
+    private final Window window;
+    private final Epoch epoch;
+    private final RowTable own;
+    private final RowTable base;
+    private final Verdict alone;
+
+    /** The two tables are what the owner and the base make of the same backfilled events. The epoch is the window's. */
+    public GuardedRows(Window window, Epoch epoch, RowTable own, RowTable base) {
+        this.window = window;
+        this.epoch = epoch;
+        this.own = own;
+        this.base = base;
+        alone = compare(window, epoch, own, base);
+    }
+
+    /** As if the window had no other events. */
+    Verdict alone() {
+        return alone;
+    }
+
+    /** Both sides of the rows whose verdict depends on their totals. */
+    Bytes undecided() {
+        Encoder out = new Encoder();
+        if (Objects.requireNonNull(epoch.guard()).allowsShares()) {
+            out.putRaw(RowReader.rowsWhere(alone.ofBase, own.encode()));
+            out.putRaw(RowReader.rowsWhere(alone.ofBase, base.encode()));
+        }
+        return out.bytes();
+    }
+
+    /**
+     * A tolerance is a share of a whole row, of which a backfill may be a tiny part.
+     *
+     * @param totals the window's adjusted rows without these events; at least the {@link #undecided} ones
+     * @param leeway what earlier backfills have used
+     */
+    public Verdict onTopOf(Bytes totals, List<Leeway> leeway) {
+        if (undecided().isEmpty()) {
+            return alone;
+        }
+        return compare(
+                window,
+                epoch,
+                disputed(Stream.of(totals, own.encode())),
+                disputed(Stream.concat(
+                        Stream.of(totals, base.encode()), leeway.stream().map(Leeway::rows))));
+    }
+
+    /** The rows that count. */
+    public RowTable billed(Verdict verdict) {
+        RowTable billed = only(verdict.ofBase.negate(), own);
+        billed.addAll(RowReader.rowsWhere(verdict.ofBase, base.encode()));
+        return billed;
+    }
+
+    /** What the rows use that pass only as a part of their totals. */
+    List<Leeway> leewayUsed(Verdict verdict, List<Leeway> before) {
+        Predicate<RowReader> passed =
+                alone.ofBase.and(verdict.ofBase.negate()).and(row -> RowDifference.subtracts(row.mergesAs()));
+        Map<Integer, Encoder> used = new TreeMap<>();
+        for (RowReader row = new RowReader(RowDifference.between(only(passed, own), only(passed, base)));
+                row.next(); ) {
+            row.copyTo(used.computeIfAbsent(row.bucket(), first -> new Encoder()));
+        }
+        Map<Integer, Long> steps = before.stream().collect(Collectors.toMap(Leeway::bucket, Leeway::steps));
+        return used.entrySet().stream()
+                .map(each -> new Leeway(
+                        window,
+                        each.getKey(),
+                        steps.getOrDefault(each.getKey(), 0L) + 1,
+                        each.getValue().bytes()))
+                .toList();
+    }
+
+    private RowTable disputed(Stream<Bytes> blocks) {
+        RowTable sum = new RowTable();
+        blocks.forEach(block -> sum.addAll(RowReader.rowsWhere(alone.ofBase, block)));
+        return only(row -> !row.state().isEmpty(), sum);
+    }
+
+    private static RowTable only(Predicate<RowReader> wanted, RowTable all) {
+        RowTable some = new RowTable();
+        some.addAll(RowReader.rowsWhere(wanted, all.encode()));
+        return some;
+    }
+
+    private static Verdict compare(Window window, Epoch epoch, RowTable own, RowTable base) {
+        Set<ByteBuffer> forbidden = new HashSet<>();
+        Comparison found = Differences.underGuard(window, epoch, own, base, forbidden::add);
+        return new Verdict(
+                row -> !forbidden.isEmpty() && forbidden.contains(Differences.judgedAs(row.tenant(), row.key())),
+                found);
+    }
+}

@@ -1,0 +1,22 @@
+# Who bills a backfill in a guarded window
+
+**The problem.** The manual gives each row to its owner, and to the base only where the two differ by more than the guard allows. A backfill's step and a recompute's mend each
+had a rule of their own, and neither was that one. Both now ask `GuardedRows`. The hard part is a tolerance, which is a share of a whole row.
+
+Take a row of 10,000 under `--tolerance 10`, and 100 backfills that the base bills at 100 each and the owner at 50.
+
+| Option | One backfill | All 100, one by one | Why not |
+| --- | --- | --- | --- |
+| Judge each backfill alone (release 0.5) | 10,100 | 20,000 | The guard allows 10,050. |
+| Judge each on top of the adjusted total | 10,050 | 15,000 | Each uses the whole tolerance again, and the row ends 25% off. |
+| Compute all of the window's backfills again each time | 10,050 | 20,000 | It needs the log since the window began, which is mostly gone. |
+| Store both sides, and restate the row when its verdict turns | 10,050 | 20,000 | A backfill would take back adjustments that are invoiced. |
+| **Store what the row has used** | 10,050 | About 18,000 | Chosen. |
+
+**How.** A row that passes alone uses nothing. One that passes only as a part of its total adds its difference to the bucket's `Leeway`, in the same ledger entry as its
+adjustments. The record counts its steps, so a step that was judged before another log's is not taken, and is judged again. The first row that does not pass rolls the ramp back.
+
+**What is left.** Once a row's backfills together differ by more than the tolerance, which of them the base bills depends on their order. The row stays within the tolerance of what it
+would be had the base billed them all. A window that is still open is measured by what it has so far. A largest, smallest or latest amount keeps no account, and neither a backup nor a mend carries one.
+
+**A wrong guess.** The second option looked like the whole fix, and is what the manual said.

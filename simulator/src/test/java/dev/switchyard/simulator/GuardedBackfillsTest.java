@@ -1,0 +1,93 @@
+package dev.switchyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.control.Command;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.simulator.check.Usage;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The owner bills a guarded window's backfills, but for the rows in which it differs by more than the guard allows. */
+class GuardedBackfillsTest {
+    /** With this, v2 makes a second addition of 10 for each event whose id begins with "dear". */
+    private static final Map<String, String> SURCHARGE = Map.of("surcharge_on", "dear");
+
+    private final Bills bills = new Bills();
+
+    private Window guardedWindow(Map<String, String> job, double tolerancePercent, String... expectDiff) {
+        bills.done(new Command.Deploy("v2", null, job));
+        bills.ramp(tolerancePercent, expectDiff);
+        return bills.nextWindow();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRecomputeBillsTheBackfillsAtTheOwnersNewPrice(boolean bounded) {
+        Map<String, String> discount = Map.of("scale", "0.9");
+        Window window = bounded ? guardedWindow(discount, 0, "calls=-20%..0%") : guardedWindow(discount, 20);
+        bills.accept(bills.event("acme", "e", window.startS(), 100));
+        bills.run(8);
+        bills.backfill(
+                bills.event("acme", "e", window.startS(), 1000), bills.event("tiny", "dear", window.startS(), 1));
+
+        bills.done(new Command.Patch("v2", null, Map.of("scale", "0.85", "surcharge_on", "dear"), null, true));
+
+        assertThat(bills.invoice("acme", window)).isEqualByComparingTo("935");
+        assertThat(bills.invoice("tiny", window))
+                .as("the base's, since 10.85 is too much")
+                .isEqualByComparingTo("1");
+    }
+
+    @Test
+    void oneTenantsForbiddenRowLeavesAnothersPriceAlone() {
+        Window window = guardedWindow(Map.of("scale", "0.9", "surcharge_on", "dear"), 0, "calls=-20%..0%");
+        bills.done(new Command.Rollback());
+        bills.seal(window);
+
+        bills.backfill(IntStream.range(0, 20)
+                .mapToObj(i -> i < 10
+                        ? bills.event("acme", "e", window.startS(), 100)
+                        : bills.event("tiny", "dear", window.startS(), 1))
+                .toArray(Usage[]::new));
+
+        assertThat(bills.invoice("acme", window)).isEqualByComparingTo("900");
+        assertThat(bills.invoice("tiny", window)).isEqualByComparingTo("10");
+    }
+
+    /** Its guard has ended, so that no repair follows a difference. */
+    private Window withTwentyEventsUnderATolerance() {
+        Window window = guardedWindow(SURCHARGE, 10);
+        bills.accept(IntStream.range(0, 20)
+                .mapToObj(i -> bills.event("acme", "e", window.startS(), 100))
+                .toArray(Usage[]::new));
+        bills.done(new Command.Rollback());
+        bills.seal(window);
+        return window;
+    }
+
+    @Test
+    void aBackfillsDifferenceIsAShareOfItsRowsTotal() {
+        Window window = withTwentyEventsUnderATolerance();
+
+        bills.backfill(bills.event("acme", "dear", window.startS(), 1));
+
+        assertThat(bills.invoice("acme", window)).isEqualByComparingTo("2011");
+    }
+
+    @Test
+    void backfillsUseARowsToleranceOnlyOnceBetweenThem() {
+        Window window = withTwentyEventsUnderATolerance();
+
+        for (int i = 0; i < 8; i++) {
+            bills.backfill(bills.event("acme", "dear", window.startS(), 1));
+        }
+
+        assertThat(bills.invoice("acme", window))
+                .as("two more additions are within 10%% of 28")
+                .isEqualByComparingTo("2028");
+    }
+}
