@@ -247,7 +247,7 @@ MISTAKES = {
         ("BackfillStep", "deployed.contains(owner) ? owner :", ""),
     ],
     "a guarded window's backfill is not compared": [
-        ("BackfillStep", "if (compared.alone().forbidden() == 0)", "if (true)"),
+        ("GuardedRows", "!forbidden.isEmpty() &&", "false &&"),
     ],
     "a log that splits off lacks its parent's newest identities": [
         ("PartitionState", "} else if (reader.routing().logs(settings) > logs) { closeGeneration(index);", "} else {"),

@@ -170,7 +170,7 @@ public final class CommandCheck {
         }
     }
 
-    private static void tenants(List<String> first, List<String> last) {
+    static void tenants(List<String> first, List<String> last) {
         Refusal.unless(first.size() + last.size() <= MAX_TENANTS, "name at most " + MAX_TENANTS + " tenants");
         Refusal.unless(
                 Stream.concat(first.stream(), last.stream()).allMatch(tenant -> tenant != null && !tenant.isEmpty()),

@@ -24,11 +24,19 @@ final class CopiedRowsRules {
     Outcome patch(Command.Patch patch, Change.Order order) {
         VersionRules versions = new VersionRules(state, actor);
         boolean holds = !versions.changesNothing(patch);
+        JobVersion before = VersionRules.deployed(state.config, patch.version());
+        if (holds && before.trial() != null) {
+            rules.buildRefused(before);
+        }
         Outcome patched = versions.patch(patch);
         if (holds) {
             holdCopiesOf(patch.version(), order);
         }
-        return patched;
+        return holds
+                        && rules.isUnfinished(patch.version(), order)
+                        && recomputes().runsOwnCode(patch.version())
+                ? patched.with("the recompute that is under way goes on with this build", "version", patch.version())
+                : patched;
     }
 
     /** At once, since the base's new build may add to those windows before the leader next looks. */

@@ -29,27 +29,37 @@ public final class RampRules {
         this.actor = actor;
     }
 
-    /** The step, with the tenants that an earlier step of the same ramp named, unless it names its own. */
+    /** The step, with the tenants that earlier steps of the same ramp named. */
     public static Command.RampSet inContext(Config config, Command.RampSet step) {
         Ramp ramp = config.ramp();
-        if (ramp == null
-                || !ramp.unfinished()
-                || !step.first().isEmpty()
-                || !step.last().isEmpty()) {
+        if (ramp == null || !ramp.unfinished()) {
             return step;
         }
-        return new Command.RampSet(
-                step.version(),
-                step.percent(),
-                step.by(),
-                ramp.step().first(),
-                ramp.step().last(),
-                step.at());
+        NamedTenants all = new NamedTenants(step.first(), step.last()).after(ramp);
+        return new Command.RampSet(step.version(), step.percent(), step.by(), all.first(), all.last(), step.at());
+    }
+
+    private static Command.RampStart continuing(Ramp ramp, Command.RampStart start) {
+        NamedTenants all = new NamedTenants(start.first(), start.last()).after(ramp);
+        return new Command.RampStart(
+                start.version(),
+                start.steps(),
+                start.overS(),
+                start.by(),
+                start.allowDiff(),
+                start.tolerancePercent(),
+                start.expectDiff(),
+                all.first(),
+                all.last(),
+                start.at());
     }
 
     /** The plan that the command would start now. */
-    public static Plan planFor(ControlState state, Command.RampStart start) {
-        requireCandidate(state.config, start.version());
+    public static Plan planFor(ControlState state, Command.RampStart asked) {
+        requireCandidate(state.config, asked.version());
+        Ramp ramp = state.config.ramp();
+        Command.RampStart start = ramp != null && ramp.unfinished() ? continuing(ramp, asked) : asked;
+        CommandCheck.tenants(start.first(), start.last());
         Plan plan = Plan.of(start, percentSoFar(state.config), state.settings.nextBoundaryS(state.timeS()));
         Refusal.unless(plan.hasNextStep(), start.version() + " is already past every step; give higher ones");
         long earliestS = plan.earliestStepS(state.settings);
@@ -77,9 +87,8 @@ public final class RampRules {
             return stepReply(step, state.timeline.routing().newest());
         }
         requireCandidate(state.config, step.version());
-        if (step.percent() > percentSoFar(state.config)) {
-            requireUncaught(step.version());
-        }
+        CommandCheck.tenants(step.first(), step.last());
+        Refusal.ifAny(objectionToCaught(state.config, step));
         Instant soonest = Words.time(state.settings.nextBoundaryS(state.timeS()));
         Instant at = Objects.requireNonNullElse(step.at(), soonest);
         Refusal.unless(!at.isBefore(soonest), at + " has passed; the next boundary is " + soonest);
@@ -91,13 +100,12 @@ public final class RampRules {
     }
 
     /** No node runs a build that has kept state or added late, so each window that it got would stay pending. */
-    private void requireUncaught(String version) {
-        var caught = state.config
-                .lateUses()
-                .get(VersionRules.deployed(state.config, version).build().id());
-        if (caught != null) {
-            throw Refusal.because("patch " + version + " first, since it cannot run: " + caught.error());
-        }
+    public static @Nullable String objectionToCaught(Config config, Command.RampSet step) {
+        var caught = config.lateUses()
+                .get(VersionRules.deployed(config, step.version()).build().id());
+        return caught == null || step.percent() <= percentSoFar(config)
+                ? null
+                : "patch " + step.version() + " first, since it cannot run: " + caught.error();
     }
 
     /** The ramp begins now, so that no other candidate gets in between. */
@@ -143,7 +151,7 @@ public final class RampRules {
         if (ramp != null
                 && !ramp.undone()
                 && ramp.plan() != null
-                && ramp.plan().command().equals(start)) {
+                && continuing(ramp, ramp.plan().command()).equals(continuing(ramp, start))) {
             return ramp.reply();
         }
         Plan plan = planFor(state, start);
@@ -167,7 +175,11 @@ public final class RampRules {
                                 start.at() == null ? "" : ", from " + start.at()),
                 fields);
         var step = new Command.RampSet(
-                start.version(), percentSoFar(state.config), start.by(), start.first(), start.last());
+                start.version(),
+                percentSoFar(state.config),
+                start.by(),
+                plan.command().first(),
+                plan.command().last());
         state.config = state.config.withRamp(
                 new Ramp(base, step, Phase.SHADOW, plan, null, reply, guard == null ? 0 : guard.number()));
         state.note(actor, "ramp_start", reply.message() + allowance(start), epoch.number());

@@ -200,7 +200,7 @@ final class RecomputeRules {
             earlier = superseded(earlier);
         }
         if (earlier == null) {
-            giveUp(version.name(), "its build cannot run");
+            giveUp(version.name(), "its build never ran");
             return;
         }
         Long afterS = earlier.replayAfterS() == null ? null : hold.replayAfterS();
@@ -230,7 +230,7 @@ final class RecomputeRules {
         return last != null && isUnfinished(version, order) ? last.number() : 0;
     }
 
-    private boolean isUnfinished(String version, Change.Order order) {
+    boolean isUnfinished(String version, Change.Order order) {
         LedgerOrder last = recomputes().lastOrder(version);
         return last != null
                 && (last.kind() == LedgerOrder.Kind.HOLD

@@ -47,6 +47,12 @@ public record Recomputes(Timeline timeline, Settings settings) {
         return last != null && last.kind() == LedgerOrder.Kind.HOLD ? last : null;
     }
 
+    /** Whether the version's last recompute, unless it was given up, replays the log with whichever build the version has. */
+    public boolean runsOwnCode(String version) {
+        LedgerOrder last = lastOrder(version);
+        return last != null && last.replayAfterS() != null && !last.repairsOnly();
+    }
+
     /** Nodes trim no log meanwhile. */
     public boolean holdsAny() {
         return lastOrders().keySet().stream().anyMatch(version -> hold(version) != null);

@@ -1,5 +1,7 @@
 package dev.switchyard.core.control;
 
+import dev.switchyard.core.control.cluster.Tokens;
+import dev.switchyard.protocol.Json;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,5 +15,10 @@ public record Request(
         String id, String actor, Command command, @Nullable Long seenRevision) {
     public Request(String id, String actor, Command command) {
         this(id, actor, command, null);
+    }
+
+    /** The same for every attempt of its sender's, each of which a node gives an id of its own. */
+    String asResent() {
+        return Tokens.hash(actor + " " + seenRevision + " " + Json.MAPPER.valueToTree(command));
     }
 }

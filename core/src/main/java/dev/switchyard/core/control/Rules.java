@@ -2,8 +2,10 @@ package dev.switchyard.core.control;
 
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.core.worker.Build;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Hands each {@link Change} to its rule. The leader runs them on a draft of the state and logs the difference, so a rule may
@@ -21,11 +23,23 @@ final class Rules {
     /** Never throws. A change that fails changes only the trail. */
     void apply(Change change) {
         Runnable undo = undoer();
+        List<JobVersion> before = state.config.versions();
         try {
             follow(change);
+            before.forEach(this::refuseReplacedTrial);
         } catch (RuntimeException failure) {
             undo.run();
             fail(change, failure instanceof Refusal refusal ? refusal.reason() : failure.toString());
+        }
+    }
+
+    /** Its patch has changed nothing, unlike one whose build has run and is replaced then. */
+    private void refuseReplacedTrial(JobVersion before) {
+        Build trial = before.trial();
+        if (trial != null
+                && state.answer(trial.id()) == null
+                && !state.config.builds().containsValue(trial)) {
+            state.remember(trial.id(), Outcome.refused("a later command replaced this build of " + before.name()));
         }
     }
 
@@ -108,7 +122,10 @@ final class Rules {
             return;
         }
         if (state.precedence.isOvertaken(request, state.config.ramp())) {
-            state.remember(request.id(), Outcome.refused(Precedence.OVERTAKEN));
+            state.remember(
+                    request.id(),
+                    Objects.requireNonNullElse(
+                            state.answer(request.asResent()), Outcome.refused(Precedence.OVERTAKEN)));
             return;
         }
         Runnable undo = undoer();
@@ -120,6 +137,9 @@ final class Rules {
             outcome = Outcome.refused(refusal.reason());
         }
         state.remember(request.id(), outcome);
+        if (outcome.succeeded() && request.seenRevision() != null) {
+            state.remember(request.asResent(), outcome);
+        }
         // One that finds nothing to stop must hold too, against a first step that is still on its way.
         boolean holds = outcome.succeeded() || Precedence.stopsRamp(request.command());
         if (Precedence.subject(request.command()) != null && holds) {

@@ -6,13 +6,14 @@ import dev.switchyard.core.control.CommandCheck;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.cluster.NodeReports;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.worker.Build;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -23,17 +24,22 @@ final class CommandDesk {
     /** By then no node that is in touch still runs the build from before a patch. */
     private static final long WORKERS_LIMIT_MS = Build.HANDOVER_MS + 5_000;
 
+    /** How long a patch waits for a recompute that is in its way. */
+    private static final long RECOMPUTE_LIMIT_S = 20;
+
     private final ControlState state;
     private final NodeReports census;
     private final BuildWatch builds;
     private final Consumer<Request> propose;
     private final Predicate<String> isRecomputing;
+    private final Predicate<String> isReplaying;
     private final Map<String, Open> open = new LinkedHashMap<>();
 
     private static final class Open {
         final Request request;
         Consumer<Outcome> reply;
         boolean inLog;
+        long takenAtS;
 
         @Nullable
         Outcome outcome;
@@ -52,7 +58,9 @@ final class CommandDesk {
             NodeReports census,
             BuildWatch builds,
             Consumer<Request> propose,
-            Predicate<String> isRecomputing) {
+            Predicate<String> isRecomputing,
+            Predicate<String> isReplaying) {
+        this.isReplaying = isReplaying;
         this.state = state;
         this.census = census;
         this.builds = builds;
@@ -74,6 +82,7 @@ final class CommandDesk {
             reply.accept(Outcome.refused("too many commands are under way; try again"));
         } else {
             Open command = new Open(request, reply);
+            command.takenAtS = state.timeS();
             open.put(request.id(), command);
             submit(command);
         }
@@ -111,18 +120,45 @@ final class CommandDesk {
 
     private void submit(Open command) {
         // Before the first tick there is no next boundary for an epoch to start at.
-        command.inLog = state.timeS() > 0;
+        String replaying = recomputeInTheWayOf(command.request);
+        command.inLog = state.timeS() > 0 && replaying == null;
         if (command.inLog) {
             propose.accept(command.request);
+        } else if (replaying != null && state.timeS() > command.takenAtS + RECOMPUTE_LIMIT_S) {
+            open.remove(command.request.id());
+            command.reply.accept(Outcome.refused(replaying
+                    + "'s windows are being computed again, and this build would compute the rest;"
+                    + " try again once that is done, or add --recompute, or first run: switchyard waive " + replaying));
         }
+    }
+
+    /** The version whose earlier events a patch with no recompute would bill. One that is stuck needs its fix all the same. */
+    private @Nullable String recomputeInTheWayOf(Request request) {
+        if (!(request.command() instanceof Command.Patch patch)
+                || patch.recompute()
+                || state.answer(request.id()) != null) {
+            return null;
+        }
+        String name = patch.version();
+        JobVersion version = state.config.version(name);
+        return version != null && version.trial() == null && isReplaying.test(name) ? name : null;
     }
 
     private void answerIfSettled(Open command, Outcome outcome, long nowMs) {
         Outcome settled = outcome.succeeded() ? settled(command, outcome, nowMs) : outcome;
         if (settled != null && !awaitsRecompute(command, settled, nowMs)) {
             open.remove(command.request.id());
-            command.reply.accept(settled);
+            command.reply.accept(unlessAbandoned(command, settled));
         }
+    }
+
+    private Outcome unlessAbandoned(Open command, Outcome outcome) {
+        LedgerOrder last = new Recomputes(state.timeline, state.settings)
+                .lastOrder(outcome.reply().path("recomputed").asText());
+        return last != null && last.kind() == LedgerOrder.Kind.RELEASE && last.atS() >= command.takenAtS
+                ? new Outcome(
+                        outcome.kind(), outcome.message() + "; but that has been abandoned since", outcome.reply())
+                : outcome;
     }
 
     /** A short recompute is done when its command returns. A long one goes on, and status follows it. */
@@ -155,8 +191,9 @@ final class CommandDesk {
             return null;
         }
         if (version == null || !version.build().id().equals(build)) {
-            return Objects.requireNonNullElse(
-                    state.answer(build), Outcome.refused("a later command replaced this build of " + name));
+            // Only a build that never ran has an answer of its own.
+            Outcome refused = state.answer(build);
+            return refused != null ? refused : state.unfenced().contains(name) ? null : outcome;
         }
         if (kind instanceof Command.Patch) {
             return state.unfenced().contains(name) ? null : outcome;

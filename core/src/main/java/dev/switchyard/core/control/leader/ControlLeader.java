@@ -33,6 +33,7 @@ import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Partitioner;
 import java.util.ArrayList;
@@ -108,7 +109,8 @@ public final class ControlLeader {
         driver = new PlanDriver(state, census);
         repairs = new RepairDriver(state, builds);
         fitter = new RememberFitter(state, census);
-        desk = new CommandDesk(state, census, builds, request -> propose(prepare(request)), this::isRecomputing);
+        desk = new CommandDesk(
+                state, census, builds, request -> propose(prepare(request)), this::isRecomputing, this::isReplaying);
         lookAtMs = balanceAtMs = errandsEndMs = nowMs;
     }
 
@@ -452,6 +454,21 @@ public final class ControlLeader {
         LedgerSummary seen = recentLedger();
         return seen == null
                 || new Recomputes(state.timeline, state.settings).isUnderWay(version, seen.epoch(), seen.sealing());
+    }
+
+    /** Whether the version's own build is computing its windows again, and nothing shows that it cannot. */
+    private boolean isReplaying(String version) {
+        Recomputes known = new Recomputes(state.timeline, state.settings);
+        return known.runsOwnCode(version)
+                && (recentLedger() == null ? known.hold(version) != null : isRecomputing(version))
+                && stuck(version).findAny().isEmpty();
+    }
+
+    private Stream<WorkerReport.Stuck> stuck(String version) {
+        return census.allUp(nowMs).stream()
+                .flatMap(node -> node.beat().workers().stream())
+                .filter(worker -> worker.lane().version().equals(version))
+                .flatMap(worker -> worker.stuck().stream());
     }
 
     /** Whatever calls for one of these changes is still so at the next look, so a lost one needs no retry. */

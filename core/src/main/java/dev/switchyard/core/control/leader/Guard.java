@@ -91,7 +91,8 @@ final class Guard {
     }
 
     private static Optional<String> difference(Ramp ramp, Plan plan, LedgerSummary ledger) {
-        double tolerance = plan.command().tolerancePercent() / 100;
+        // Only a plan from before guards had terms has a tolerance that the ledger does not know.
+        double tolerance = ramp.guard() == 0 ? plan.command().tolerancePercent() / 100 : 0;
         return ledger.comparisons().stream()
                 .filter(compared ->
                         !plan.command().allowDiff() && compared.window().startS() >= plan.startS())

@@ -5,6 +5,7 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Plan;
 import dev.switchyard.core.control.Ramp;
+import dev.switchyard.core.control.RampRules;
 import dev.switchyard.core.control.Words;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.ledger.reply.Comparison;
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 final class PlanDriver {
     /** A step is committed only just before its boundary, so that a pause or the guard can still stop it. */
     private static final long LEAD_S = 5;
-    /** A step at a named time must not miss it for an election. */
-    private static final long NAMED_LEAD_S = 30;
+    /** No pause holds a step by hand, and one at a named time must not miss it for an election. */
+    private static final long BY_HAND_LEAD_S = 30;
     /** On a quiet cluster, the first step needs only one window with rows among so many. */
     private static final int QUIET_WINDOWS = 2 * Plan.TRIAL_WINDOWS;
 
@@ -75,7 +76,9 @@ final class PlanDriver {
         if (!plan.hasNextStep()) {
             return Optional.of(new Change.Finish(revision));
         }
-        if (!isTimeFor(plan.doneAtS().isEmpty() ? plan.command().at() : null)) {
+        waiting = RampRules.objectionToCaught(state.config, plan.nextStep());
+        if (waiting != null
+                || !isTimeFor(plan.doneAtS().isEmpty() ? plan.command().at() : null, LEAD_S)) {
             return Optional.empty();
         }
         String note = ramp.phase() != Status.Phase.SHADOW
@@ -89,15 +92,16 @@ final class PlanDriver {
 
     /** Its time matters more than its exact share, so it goes by buckets if the ledger is silent. */
     private Optional<Change> scheduled(Ramp ramp, long @Nullable [] traffic) {
-        return Optional.ofNullable(ramp.next())
-                .filter(next -> isTimeFor(next.at()))
-                .map(next -> step(ramp, next, traffic == null ? new long[Partitioner.BUCKETS] : traffic, ""));
+        Command.RampSet next = ramp.next();
+        waiting = next == null ? null : RampRules.objectionToCaught(state.config, next);
+        return next == null || waiting != null || !isTimeFor(next.at(), BY_HAND_LEAD_S)
+                ? Optional.empty()
+                : Optional.of(step(ramp, next, traffic == null ? new long[Partitioner.BUCKETS] : traffic, ""));
     }
 
-    private boolean isTimeFor(@Nullable Instant named) {
+    private boolean isTimeFor(@Nullable Instant named, long leadS) {
         long boundaryS = state.settings.nextBoundaryS(state.timeS());
-        return boundaryS - state.timeS() <= (named == null ? LEAD_S : NAMED_LEAD_S)
-                && (named == null || boundaryS >= named.getEpochSecond());
+        return boundaryS - state.timeS() <= leadS && (named == null || boundaryS >= named.getEpochSecond());
     }
 
     private Change step(Ramp ramp, Command.RampSet step, long[] traffic, String note) {

@@ -104,13 +104,17 @@ final class RepairDriver {
     private Optional<Change> repair(GuardTerms terms, String reason, Recomputes known, LedgerSummary ledger) {
         boolean waits = known.activeGuards(ledger.sealing().sealedOf(terms.candidate())).stream()
                 .anyMatch(other -> other.base().equals(terms.candidate()) && cannotHoldCopies(other, known, ledger));
-        if (Recomputes.guardsPresentRamp(terms, state.config)) {
-            return Optional.of(
-                    waits ? new Change.Abort(state.config.revision(), reason) : repairEntry(terms, reason, ledger));
-        }
         // Until a patch has loaded or been refused, nobody knows whether the bad build stays.
         JobVersion candidate = state.config.version(terms.candidate());
         boolean loading = candidate != null && candidate.trial() != null;
+        if (Recomputes.guardsPresentRamp(terms, state.config)) {
+            boolean mayKeepBuild =
+                    state.config.livePlan() == null && (loading || new LaterChanges(state, terms).hasMovedOn());
+            return Optional.of(
+                    waits || mayKeepBuild
+                            ? new Change.Abort(state.config.revision(), reason)
+                            : repairEntry(terms, reason, ledger));
+        }
         return waits || loading ? Optional.empty() : Optional.of(repairEntry(terms, reason, ledger));
     }
 

@@ -10,6 +10,7 @@ import dev.switchyard.core.control.leader.Status.Phase;
 import dev.switchyard.core.timeline.Lane;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -87,6 +88,30 @@ class NamedTimeTest {
 
         assertThat(bucketsAt(at.plusSeconds(20))).isZero();
         assertThat(rig.ramp().steps()).isEmpty();
+    }
+
+    @Test
+    void aPauseHoldsAPlansFirstStepUntilFiveSecondsBeforeIt() {
+        rig.done(step(true, at));
+        runPast(at.minusSeconds(8));
+
+        rig.done(new Command.Pause());
+        runPast(at);
+
+        assertThat(bucketsAt(at)).isZero();
+    }
+
+    @Test
+    void aStepWaitsWhileItsCandidateCannotRun() {
+        rig.done(step(false, at));
+        rig.lateUses.put("n0", Map.of(rig.state.config().builds().get("v2").id(), "it kept state"));
+        runPast(at);
+        assertThat(bucketsAt(at)).isZero();
+
+        rig.done(new Command.Patch("v2", null, Map.of("scale", "2"), null));
+        rig.run(2);
+
+        assertThat(rig.ramp().percent()).isEqualTo(50);
     }
 
     @Test

@@ -226,4 +226,17 @@ class PlanTest {
         rig.ledgerUp = true;
         rig.runUntil(() -> rig.ramp().phase() == Phase.COMPLETE);
     }
+
+    @Test
+    void aRowOutsideItsBoundsStopsTheShadowThoughItIsWithinTheTolerance() {
+        Rig own = new Rig().deployed("v2");
+        own.differingShare = 0.05;
+        own.breaksBounds = true;
+        own.done(new Command.RampStart(
+                "v2", List.of(100.0), 0L, Command.By.BUCKETS, false, 10, List.of("m=-20%..0%"), List.of(), List.of()));
+
+        own.runUntil(() -> own.ramp().phase() != Phase.SHADOW);
+
+        assertThat(own.ramp().phase()).isEqualTo(Phase.STOPPED);
+    }
 }

@@ -59,14 +59,16 @@ class PrecedenceTest {
     }
 
     @Test
-    void aResendIsNotToldThatItsCommandChangedNothing() {
+    void aResendIsToldWhatTheFirstAttemptDid() {
         Request first = sentNow("ana");
-        assertThat(rig.send(first)).extracting(Outcome::kind).containsExactly(Outcome.Kind.DONE);
+        List<Outcome> done = rig.send(first);
+        assertThat(done).extracting(Outcome::kind).containsExactly(Outcome.Kind.DONE);
+        rig.done(new Command.Rollback());
         long revision = rig.status().revision();
 
         List<Outcome> replies = rig.send(new Request("resent", "ana", STEP, first.seenRevision()));
 
-        assertThat(replies.get(0).message()).contains("may be in effect").doesNotContain("changed nothing");
+        assertThat(replies).isEqualTo(done);
         assertThat(rig.status().revision()).isEqualTo(revision);
     }
 

@@ -113,6 +113,74 @@ class RecomputeRulesTest {
         assertThat(settingsOnceRepaired()).containsEntry("scale", "2");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aGuardRollsBackButLeavesAPatchThatCameAfterItsPlan(boolean ended) {
+        rig.runUntil(() -> rig.state.timeS() % 60 == 20);
+        rig.done(PLAN);
+        rig.runUntil(
+                () -> ended ? rig.ramp().phase() == Phase.COMPLETE : rig.ramp().percent() == 100);
+        rig.done(new Command.Patch("v2", null, Map.of("scale", "2"), null));
+
+        assertThat(settingsOnceRepaired().containsKey("scale")).isEqualTo(ended);
+        assertThat(rig.ramp().phase()).isEqualTo(Phase.ROLLED_BACK);
+    }
+
+    @Test
+    void aPatchThatIsReplacedWhileItLoadsRecomputesNothing() {
+        List<Outcome> first = rig.send(patch("2", true));
+
+        rig.done(patch("3", false));
+        rig.run(5);
+
+        assertThat(first).extracting(Outcome::kind).containsExactly(Outcome.Kind.REFUSED);
+        assertThat(known().ordersAfter(0, LedgerOrder.Kind.REPLACE, "v1")).isEmpty();
+        assertThat(known().hold("v1")).isNull();
+    }
+
+    private List<Outcome> beginALongRecompute() {
+        rig.frozenAtS.put(Lane.owner("v1"), rig.state.timeS() - 20);
+        List<Outcome> replies = rig.send(patch("2", true));
+        rig.run(3);
+        return replies;
+    }
+
+    @Test
+    void aPlainPatchWaitsForARecomputeSoThatItsBuildBillsNoEarlierEvent() {
+        List<Outcome> first = beginALongRecompute();
+
+        assertThat(rig.refused(patch("3", false))).contains("being computed again", "--recompute");
+        List<Outcome> second = rig.send(patch("3", false));
+        rig.run(3);
+        assertThat(rig.state.config().builds().get("v1").settings()).containsEntry("scale", "2");
+        rig.frozenAtS.clear();
+        rig.run(10);
+
+        assertThat(List.of(first.get(0), second.get(0))).allMatch(Outcome::succeeded);
+    }
+
+    @Test
+    void aFixGetsToAStuckRecomputeAndThePatchBeforeItIsDone() {
+        stuck = List.of(new WorkerReport.Stuck(3, "t", "m", "s", "e7", Instant.EPOCH, "ArithmeticException"));
+        failTrialsOn("");
+        List<Outcome> first = beginALongRecompute();
+
+        assertThat(rig.done(patch("3", false)).message()).contains("goes on with this build");
+        rig.runUntil(() -> !first.isEmpty());
+
+        assertThat(first).allMatch(Outcome::succeeded);
+    }
+
+    @Test
+    void aPatchSaysSoIfItsRecomputeIsWaivedWhileItWaits() {
+        List<Outcome> first = beginALongRecompute();
+
+        rig.done(new Command.Waive("v1"));
+        rig.runUntil(() -> !first.isEmpty());
+
+        assertThat(first.get(0).message()).contains("abandoned");
+    }
+
     @Test
     void aRepairThatTheLogCutShortDoesNotPassForARecompute() {
         rig.done(new Command.SetRetention(5L, Map.of()));
@@ -381,6 +449,7 @@ class RecomputeRulesTest {
         rig.done(new Command.Patch("v2", null, Map.of("scale", "2"), null));
         rig.done(PLAN);
         rig.runUntil(() -> rig.ramp().percent() == 50);
+        rig.runUntil(() -> rig.state.timeS() % 60 == 0);
         rig.done(new Command.Rollback(true));
         rig.runUntil(() -> known().lastOrder("v2").kind() == LedgerOrder.Kind.REPLACE);
         rig.ledgerUp = false;
@@ -393,6 +462,7 @@ class RecomputeRulesTest {
         rig.run(1);
         rig.done(new Command.Waive("v2"));
         assertThat(known().lastOrder("v2").kind()).isEqualTo(LedgerOrder.Kind.RELEASE);
+        assertThat(known().guards()).isEmpty();
     }
 
     @Test

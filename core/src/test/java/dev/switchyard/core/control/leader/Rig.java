@@ -108,6 +108,7 @@ final class Rig {
     boolean replacementsEnd = true;
     int rows = 10;
     double differingShare;
+    boolean breaksBounds;
     ControlState state;
     ClusterClock clock = new ClusterClock();
     ControlLeader leader;
@@ -418,7 +419,13 @@ final class Rig {
                             timeS,
                             rows,
                             differingShare > 0 ? 1 : 0,
-                            differingShare > 0 ? 1 : 0,
+                            differingShare
+                                                    > (epoch.guard() == null
+                                                            ? 0
+                                                            : epoch.guard().tolerancePercent() / 100)
+                                            || breaksBounds
+                                    ? 1
+                                    : 0,
                             differingShare,
                             List.of())));
         }
