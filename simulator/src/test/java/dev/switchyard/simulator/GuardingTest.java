@@ -256,8 +256,8 @@ class GuardingTest {
 
     /** Alone, the candidate counts 2 for 1 and sums 11 for 1. The hour has a count of 4 and a sum of 400. */
     @ParameterizedTest
-    @CsvSource({"25, COMPLETE", "10, ROLLED_BACK"})
-    void aBackfillsDifferenceIsAShareOfItsWholeRow(double tolerancePercent, Phase expected) {
+    @CsvSource({"25, COMPLETE, v2 11", "10, ROLLED_BACK, v1 1"})
+    void aBackfillsDifferenceIsAShareOfItsWholeRow(double tolerancePercent, Phase expected, String billed) {
         completePlan(tolerancePercent);
         script.until(7300);
         Usage usual = script.event(5400, 1);
@@ -267,9 +267,9 @@ class GuardingTest {
         script.until(7330);
 
         assertThat(script.ledger().adjustments().page(0, null, 10).adjustments())
-                .filteredOn(each -> each.version().equals("v1"))
-                .extracting(each -> each.sum().intValueExact())
-                .containsExactly(1);
+                .filteredOn(each -> each.window().equals("1h"))
+                .extracting(each -> each.version() + " " + each.sum().intValueExact())
+                .containsExactly(billed);
         assertThat(config().ramp().phase()).isEqualTo(expected);
     }
 
