@@ -8,12 +8,13 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * Records that Kafka may have deleted before the group had read them.
  *
- * @param name for {@code --accept-gap}. No later gap has the same.
+ * @param name for {@code --accept-gap}. No later or wider gap has the same.
  */
 record Gap(String name, String description) {
-    /** The offsets in {@code [from, to)}. Its name leaves out the end, which retention keeps moving. */
+    /** The offsets in {@code [from, to)}. */
     static Gap between(TopicPartition partition, long from, long to) {
-        return new Gap(partition + "@" + from, "offsets " + from + " to " + (to - 1) + " of " + partition);
+        return new Gap(
+                partition + "@" + from + "-" + (to - 1), "offsets " + from + " to " + (to - 1) + " of " + partition);
     }
 
     /** Kafka keeps no trace of how much a deleted topic held. */

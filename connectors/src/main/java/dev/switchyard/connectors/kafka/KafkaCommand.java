@@ -3,6 +3,9 @@ package dev.switchyard.connectors.kafka;
 import dev.switchyard.cli.Connection;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
+import dev.switchyard.client.api.ApiException;
+import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.connectors.Sender;
 import dev.switchyard.connectors.Tally;
 import java.io.IOException;
@@ -42,7 +45,7 @@ import picocli.CommandLine.Option;
                     + " passes over no record. Such a group looks in every topic named *.bookmarks, so it may not"
                     + " start while one of those is out of reach. If you change the first topic or --dead-letters,"
                     + " let the source still read its old bookmarks.",
-            "%nDead letters: their topic is made whenever it is missing, with cleanup.policy=delete and as"
+            "%nDead letters: their topic is made whenever it is missing, with cleanup.policy=delete, no limit of retention, and as"
                     + " many replicas as the first topic.",
             "%nMemory: with the default heap, other partitions pause for about 2 s for every 85 that begin"
                     + " to wait for a tenant. If a record without a value can have over 64 KiB of headers, lower"
@@ -82,7 +85,7 @@ public final class KafkaCommand implements Callable<Integer> {
             names = "--accept-gap",
             paramLabel = "GAP",
             split = ",",
-            description = "Go on past records that Kafka deleted unread, as the source named them: usage-0@50.")
+            description = "Go on past records that Kafka deleted unread, as the source named them: usage-0@50-249.")
     private List<String> acceptedGaps = new ArrayList<>();
 
     @Mixin
@@ -93,11 +96,9 @@ public final class KafkaCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
-        KafkaSettings settings = new KafkaSettings(
-                topics,
-                Objects.requireNonNullElse(deadLetterTopic, topics.get(0) + KafkaSettings.DEAD_LETTERS),
-                properties(),
-                Set.copyOf(acceptedGaps));
+        String deadLetters = Objects.requireNonNullElse(deadLetterTopic, topics.get(0) + KafkaSettings.DEAD_LETTERS);
+        Map<String, String> properties = properties();
+        KafkaSettings.check(topics, deadLetters, properties);
         // Kafka's clients warn at every attempt to reconnect. The source says once what it waits for.
         System.getProperties().putIfAbsent("org.slf4j.simpleLogger.log.org.apache.kafka", "error");
         // It logs an error each time that PollLimit ends a poll. Its real failures are also thrown.
@@ -107,7 +108,14 @@ public final class KafkaCommand implements Callable<Integer> {
         Sender sender = new Sender(cluster, NEVER, backfill);
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         try {
-            Tally tally = KafkaSource.run(settings, sender, stopOnSignal(exitCode));
+            ClusterApi api = cluster.api();
+            KafkaSettings settings = new KafkaSettings(
+                    topics,
+                    deadLetters,
+                    properties,
+                    Set.copyOf(acceptedGaps),
+                    ClusterFacts.of(api).clusterId());
+            Tally tally = KafkaSource.run(settings, sender, id -> isAncestor(api, id), stopOnSignal(exitCode));
             exitCode.complete(out.result(tally, "Stopped after " + tally + "."));
             return 0;
         } finally {
@@ -115,6 +123,19 @@ public final class KafkaCommand implements Callable<Integer> {
             sender.close();
         }
     }
+
+    private static boolean isAncestor(ClusterApi api, String clusterId) {
+        try {
+            return api.get("/v1/ancestors", Ancestors.class).clusterIds().contains(clusterId);
+        } catch (ApiException e) {
+            if (e.isTransient()) {
+                throw e;
+            }
+            return false; // As while it awaits its restore.
+        }
+    }
+
+    private record Ancestors(List<String> clusterIds) {}
 
     private Map<String, String> properties() throws IOException {
         Map<String, String> all = new HashMap<>();

@@ -13,9 +13,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param properties the operator's settings for Kafka's clients, {@code bootstrap.servers} among them
  * @param acceptedGaps the {@linkplain Gap#name names} of gaps that the source may pass
+ * @param clusterId of the cluster that gets the events
  */
 public record KafkaSettings(
-        List<String> topics, String deadLetterTopic, Map<String, String> properties, Set<String> acceptedGaps) {
+        List<String> topics,
+        String deadLetterTopic,
+        Map<String, String> properties,
+        Set<String> acceptedGaps,
+        String clusterId) {
     static final String DEAD_LETTERS = ".dead-letters";
     static final String BOOKMARKS = ".bookmarks";
 
@@ -31,7 +36,8 @@ public record KafkaSettings(
     private static final Map<String, String> FIXED =
             Map.of("enable.auto.commit", "false", "isolation.level", "read_committed", "acks", "all");
 
-    public KafkaSettings {
+    /** Refuses a wrong call, before anything is asked of the cluster or of Kafka. */
+    static void check(List<String> topics, String deadLetterTopic, Map<String, String> properties) {
         if (!properties.containsKey("bootstrap.servers")) {
             throw Failure.wrongCall("give --brokers, or bootstrap.servers in the file of --config");
         }
@@ -64,6 +70,8 @@ public record KafkaSettings(
         Properties settings = over(Map.of(
                 "group.id",
                 group(),
+                "client.id",
+                GroupOwner.CLIENT_ID + clusterId,
                 "allow.auto.create.topics",
                 "false",
                 "max.poll.records",

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.CommitFailedException;
@@ -44,6 +45,7 @@ public final class KafkaSource {
     /** For each step of letting partitions go. Running out only means that the next owner sends some events again. */
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
+    private static final Duration START_PATIENCE = Duration.ofMinutes(1);
     private static final Duration KEEP_FETCH = Duration.ofSeconds(2);
     private static final Duration BETWEEN_COMMITS = Duration.ofMillis(100);
     private static final Duration BETWEEN_IDLE_CHECKS = Duration.ofSeconds(1);
@@ -63,29 +65,39 @@ public final class KafkaSource {
     /** While there are any, nothing more is read. What is in flight may be gone from Kafka too, so it settles first. */
     private final Set<Gap> gaps = new TreeSet<>(Comparator.comparing(Gap::name));
 
-    private KafkaSource(KafkaSettings settings, Topics topics, CompactionCheck compaction, Deliveries deliveries) {
+    private KafkaSource(
+            KafkaSettings settings,
+            Topics topics,
+            GroupOwner owner,
+            CompactionCheck compaction,
+            Deliveries deliveries) {
         this.settings = settings;
         this.topics = topics;
         this.compaction = compaction;
         consumer = new KafkaConsumer<>(settings.forConsumer(), limit.forKeys(), limit);
         this.deliveries = deliveries;
-        offsets = new Offsets(consumer);
+        offsets = new Offsets(consumer, settings.clusterId());
         throttle = new Throttle(deliveries, offsets, KafkaSettings.MOST_KEPT_FETCHES, KEEP_FETCH);
-        places = new Places(consumer, offsets, topics, gaps);
+        places = new Places(consumer, offsets, topics, owner, gaps);
         bookmarks = new BookmarkKeeper(topics);
     }
 
     /** Runs until told to stop, or until a failure that waiting cannot mend. */
-    public static Tally run(KafkaSettings settings, Sender sender, BooleanSupplier stop) {
+    public static Tally run(KafkaSettings settings, Sender sender, Predicate<String> isAncestor, BooleanSupplier stop) {
         KafkaSource source = null;
         try (Admin admin = Admin.create(settings.forAdmin())) {
             Topics topics = new Topics(admin, settings);
             topics.prepare();
             CompactionCheck compaction = new CompactionCheck(admin, settings);
             compaction.run();
+            GroupOwner owner = new GroupOwner(admin, settings, isAncestor);
+            owner.refuseOtherMembers(START_PATIENCE); // Before it joins, or the other source would stop too.
             new StartingOffsets(topics).bookmarkNewTopics();
+            new TopicRetention(admin, settings.bookmarkTopic()).liftDefaults();
+            new TopicRetention(admin, settings.deadLetterTopic()).liftDefaults();
             try (DeadLetters deadLetters = new DeadLetters(settings)) {
-                source = new KafkaSource(settings, topics, compaction, new Deliveries(sender::send, deadLetters));
+                source =
+                        new KafkaSource(settings, topics, owner, compaction, new Deliveries(sender::send, deadLetters));
                 return source.consume(stop);
             }
         } catch (KafkaException | CompletionException e) {

@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
  * shows. So each commit carries both. For the poll loop's thread.
  */
 final class Offsets {
-    private static final String TOPIC_ID = "topic_id=";
     /** No record is here. Were a partition ever left here, it would be read again from its start, and lose nothing. */
     private static final long NOWHERE = Long.MAX_VALUE;
 
     private final Consumer<byte[], byte[]> consumer;
+    private final String clusterId;
     private final Map<TopicPartition, Mark> placed = new HashMap<>();
 
     /**
@@ -39,7 +39,7 @@ final class Offsets {
     }
 
     /** One for each placing of a partition, so that a receipt from an earlier one moves nothing. */
-    private static final class Mark {
+    private final class Mark {
         final Uuid topicId;
         OffsetAndMetadata settled;
 
@@ -55,26 +55,13 @@ final class Offsets {
         Mark(Uuid topicId, OffsetAndMetadata start) {
             next = start;
             this.topicId = topicId;
-            settled = in(topicId, start);
+            settled = OffsetNote.on(start, clusterId, topicId);
         }
     }
 
-    Offsets(Consumer<byte[], byte[]> consumer) {
+    Offsets(Consumer<byte[], byte[]> consumer, String clusterId) {
         this.consumer = consumer;
-    }
-
-    static OffsetAndMetadata in(Uuid topicId, OffsetAndMetadata offset) {
-        return new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), TOPIC_ID + topicId);
-    }
-
-    /** An offset that an operator has set names no topic, and is taken at its word. */
-    static boolean isOfAnotherTopic(OffsetAndMetadata offset, Uuid topicId) {
-        return offset.metadata().startsWith(TOPIC_ID) && !offset.metadata().equals(TOPIC_ID + topicId);
-    }
-
-    /** Only for an offset that names one. */
-    static String topicIdOf(OffsetAndMetadata offset) {
-        return offset.metadata().substring(TOPIC_ID.length());
+        this.clusterId = clusterId;
     }
 
     /** Reads the partition from here on, whatever was read of it before. */
@@ -182,6 +169,6 @@ final class Offsets {
 
     private Runnable settling(TopicPartition partition, OffsetAndMetadata offset) {
         Mark mark = placed.get(partition);
-        return mark == null ? () -> {} : () -> mark.settled = in(mark.topicId, offset);
+        return mark == null ? () -> {} : () -> mark.settled = OffsetNote.on(offset, clusterId, mark.topicId);
     }
 }

@@ -1,8 +1,10 @@
 package dev.switchyard.connectors.kafka;
 
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -19,7 +21,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param gaps gets those that a partition was not placed for
  */
-record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, Topics topics, Set<Gap> gaps) {
+record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, Topics topics, GroupOwner owner, Set<Gap> gaps) {
     static final OffsetAndMetadata FIRST = new OffsetAndMetadata(0);
 
     private static final Logger LOG = LoggerFactory.getLogger(Places.class);
@@ -36,7 +38,7 @@ record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, Topics topics,
         Map<TopicPartition, OffsetAndMetadata> before = offsets.settled();
         before.forEach((partition, offset) -> {
             Uuid id = topicIds.get(partition.topic());
-            if (id != null && Offsets.isOfAnotherTopic(offset, id)) {
+            if (id != null && OffsetNote.of(offset).deletedTopic(id).isPresent()) {
                 place(partition, id, offset);
             }
         });
@@ -49,6 +51,7 @@ record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, Topics topics,
     }
 
     private void placeNew(Set<TopicPartition> partitions, Map<String, Uuid> topicIds, Duration timeout) {
+        owner.refuseOtherMembers(timeout);
         Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(partitions, timeout);
         boolean allKnown = partitions.stream().allMatch(partition -> committed.get(partition) != null);
         Map<TopicPartition, OffsetAndMetadata> bookmarks = allKnown ? Map.of() : bookmarks();
@@ -56,6 +59,7 @@ record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, Topics topics,
         Map<TopicPartition, Long> oldest = allKnown || topics.settings().start() != null
                 ? Map.of()
                 : consumer.beginningOffsets(partitions, timeout);
+        Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
         for (TopicPartition partition : partitions) {
             OffsetAndMetadata start = committed.get(partition);
             if (start == null) {
@@ -65,8 +69,11 @@ record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, Topics topics,
                     start = new OffsetAndMetadata(from, start.metadata());
                 }
             }
-            place(partition, topicIds.getOrDefault(partition.topic(), Uuid.ZERO_UUID), start);
+            starts.put(partition, start);
         }
+        owner.refuseOtherOffsets(starts.values());
+        starts.forEach((partition, start) ->
+                place(partition, topicIds.getOrDefault(partition.topic(), Uuid.ZERO_UUID), start));
     }
 
     /** But for those that the source may not use, or in another topic that is offline. Offset 0 passes over nothing. */
@@ -83,15 +90,15 @@ record Places(Consumer<byte[], byte[]> consumer, Offsets offsets, Topics topics,
     }
 
     private void place(TopicPartition partition, Uuid topicId, OffsetAndMetadata start) {
-        boolean madeAgain = Offsets.isOfAnotherTopic(start, topicId);
-        if (madeAgain) {
-            Gap gap = Gap.ofDeletedTopic(partition.topic(), Offsets.topicIdOf(start));
+        Optional<String> deleted = OffsetNote.of(start).deletedTopic(topicId);
+        if (deleted.isPresent()) {
+            Gap gap = Gap.ofDeletedTopic(partition.topic(), deleted.get());
             if (!topics.settings().acceptedGaps().contains(gap.name())) {
                 gaps.add(gap);
                 return;
             }
             LOG.warn("{} was deleted and made again, and is read from its start, as --accept-gap allows", partition);
         }
-        offsets.place(partition, topicId, madeAgain ? FIRST : start);
+        offsets.place(partition, topicId, deleted.isPresent() ? FIRST : start);
     }
 }

@@ -71,17 +71,20 @@ final class StartingOffsets {
         Map<TopicPartition, OffsetAndMetadata> starts = new HashMap<>();
         for (TopicDescription topic :
                 Replies.await(admin.describeTopics(topics).allTopicNames()).values()) {
-            starts(topic).forEach((partition, at) -> starts.put(partition, Offsets.in(topic.topicId(), at)));
+            starts(topic)
+                    .forEach((partition, at) ->
+                            starts.put(partition, OffsetNote.on(at, settings.clusterId(), topic.topicId())));
         }
         try {
             bookmark(starts, topics);
         } catch (RetriableException e) {
             throw e;
         } catch (KafkaException e) {
-            if (passesOverRecords(starts)) {
+            // Otherwise it starts at offset 0, and names what is gone as a gap.
+            if (settings.start() != null && passesOverRecords(starts)) {
                 throw Failure.refused(
                         ("group '%s' has no offsets in %s, and only the topic %s can tell whether it is new"
-                                        + " or Kafka has forgotten it. Let the source create, read and write that topic, or set"
+                                        + " or Kafka has forgotten it. Let the source create, read, write and DescribeConfigs that topic, or set"
                                         + " the group's offsets yourself (%s)")
                                 .formatted(
                                         settings.group(), topics, settings.bookmarkTopic(), KafkaSource.describe(e)));
@@ -90,6 +93,7 @@ final class StartingOffsets {
     }
 
     private void bookmark(Map<TopicPartition, OffsetAndMetadata> starts, Set<String> topics) {
+        boolean mayHaveExpired = passesOverRecords(starts) && known.bookmarksExpire();
         known.makeBookmarks();
         Bookmarks bookmarks = new Bookmarks(settings);
         Set<String> fresh = new HashSet<>(topics);
@@ -102,6 +106,15 @@ final class StartingOffsets {
                 throw Failure.refused(("group '%s' has no offsets in %s, and the offline topics %s may hold its"
                                 + " bookmarks. Bring them back, or set the group's offsets yourself")
                         .formatted(settings.group(), fresh, others.offline()));
+            }
+            if (mayHaveExpired) {
+                if (settings.start() != null) {
+                    throw Failure.refused(
+                            ("group '%s' has no offsets in %s, and its bookmarks may have expired. If it is new,"
+                                            + " set cleanup.policy=compact on %s. Otherwise set the group's offsets yourself")
+                                    .formatted(settings.group(), fresh, settings.bookmarkTopic()));
+                }
+                first.replaceAll((partition, oldest) -> new OffsetAndMetadata(0, oldest.metadata()));
             }
             bookmarks.write(first);
             if (settings.start() != null) {

@@ -31,10 +31,6 @@ record Topics(Admin admin, KafkaSettings settings) {
             TopicConfig.SEGMENT_MS_CONFIG,
             "" + Duration.ofDays(1).toMillis());
 
-    /** Dead letters share keys, and the brokers' default may be to compact. */
-    private static final Map<String, String> UNCOMPACTED =
-            Map.of(TopicConfig.CLEANUP_POLICY_CONFIG, TopicConfig.CLEANUP_POLICY_DELETE);
-
     /** The checks before a source starts. Kafka's clients would wait for ever on a wrong address or a misspelt topic. */
     void prepare() {
         Set<String> existing;
@@ -55,13 +51,18 @@ record Topics(Admin admin, KafkaSettings settings) {
     /** If it is missing. */
     void makeDeadLetters() {
         try {
-            make(settings.deadLetterTopic(), Optional.empty(), UNCOMPACTED);
+            make(settings.deadLetterTopic(), Optional.empty(), TopicRetention.KEEP_ALL);
         } catch (RetriableException e) {
             throw e;
         } catch (KafkaException e) {
             throw Failure.refused("cannot create the dead-letter topic '" + settings.deadLetterTopic() + "': "
                     + KafkaSource.describe(e));
         }
+    }
+
+    boolean bookmarksExpire() {
+        return list().contains(settings.bookmarkTopic())
+                && new TopicRetention(admin, settings.bookmarkTopic()).expires();
     }
 
     void makeBookmarks() {

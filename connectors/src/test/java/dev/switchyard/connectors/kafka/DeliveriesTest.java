@@ -32,8 +32,8 @@ class DeliveriesTest {
 
     /** It gets no letter, so it needs no broker. */
     @AutoClose
-    private final DeadLetters letters = new DeadLetters(
-            new KafkaSettings(List.of("usage"), "letters", Map.of("bootstrap.servers", "127.0.0.1:20000"), Set.of()));
+    private final DeadLetters letters = new DeadLetters(new KafkaSettings(
+            List.of("usage"), "letters", Map.of("bootstrap.servers", "127.0.0.1:20000"), Set.of(), "cluster"));
 
     private final List<CompletableFuture<Shipment.Receipt>> receipts = new ArrayList<>();
     private final List<String> settled = new ArrayList<>();
@@ -45,17 +45,19 @@ class DeliveriesTest {
             letters);
 
     private final Map<TopicPartition, OffsetAndMetadata> positions = new HashMap<>();
-    private final Offsets offsets = new Offsets(new MockConsumer<>("none") {
-        @Override
-        public synchronized void seek(TopicPartition partition, OffsetAndMetadata offset) {
-            positions.put(partition, offset);
-        }
+    private final Offsets offsets = new Offsets(
+            new MockConsumer<>("none") {
+                @Override
+                public synchronized void seek(TopicPartition partition, OffsetAndMetadata offset) {
+                    positions.put(partition, offset);
+                }
 
-        @Override
-        public synchronized void seek(TopicPartition partition, long offset) {
-            seek(partition, new OffsetAndMetadata(offset));
-        }
-    });
+                @Override
+                public synchronized void seek(TopicPartition partition, long offset) {
+                    seek(partition, new OffsetAndMetadata(offset));
+                }
+            },
+            "cluster");
 
     @Test
     void aPartitionThatWaitsKeepsItsOrderAndHoldsUpNoOther() {

@@ -100,11 +100,21 @@ public final class BackupRoutes {
                                 Access.READ_ALL,
                                 request -> page(request, this::adjustments).thenApply(BackupRoutes::response))
                         .withQuery("after", "through"),
+                Route.get("/v1/ancestors", Access.INGEST, request -> ancestors()),
                 Route.get("/v1/closed-logs", Access.READ_ALL, request -> closedLogs()),
                 Route.post("/v1/restore", Access.OPERATE, this::restore)
                         .withQuery(
                                 "backup", "offset", "nothing_lost", "clocks_jumped", "drop_late", "forgotten_through")
                         .withBody(RestoreSlice.MAX_BYTES, 4L * RestoreSlice.MAX_BYTES));
+    }
+
+    private CompletableFuture<Response> ancestors() {
+        return ledger.history()
+                .thenApply(history -> Response.json(Map.of(
+                        "cluster_ids",
+                        required(history).eras().stream()
+                                .flatMap(era -> Stream.ofNullable(era.clusterId()))
+                                .toList())));
     }
 
     private CompletableFuture<Response> closedLogs() {

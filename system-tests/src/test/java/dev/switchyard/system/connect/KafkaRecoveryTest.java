@@ -16,6 +16,7 @@ import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Where the Kafka source goes on after a stop, a truncation or a long absence. */
 @Tag("long")
@@ -213,14 +216,74 @@ class KafkaRecoveryTest {
                 .get();
         Process second = source("gap", latest);
         TestCluster.await("it stops or goes on", () -> !second.isAlive() || broker.settled("gap") == 38);
-        assertThat(CHILDREN.output(second)).contains("offsets 8 to 17 of gap-0", "--accept-gap gap-0@8");
+        assertThat(CHILDREN.output(second)).contains("offsets 8 to 17 of gap-0", "--accept-gap gap-0@8-17");
         assertThat(second.waitFor()).isEqualTo(1);
         assertThat(broker.settled("gap")).isEqualTo(8);
 
-        Process third = source("gap", latest, "--accept-gap=gap-0@8");
+        Process third = source("gap", latest, "--accept-gap=gap-0@8-17");
         TestCluster.await("the rest is settled", () -> broker.settled("gap") == 38);
         stop(third);
         assertThat(Events.totals(CLUSTER, "gap", time)).containsExactly("calls 25 25");
+    }
+
+    @Test
+    void aGapThatHasGrownSinceItWasNamedStopsTheSourceAgain() throws Exception {
+        TopicPartition partition = new TopicPartition("growing", 0);
+        broker.createTopic("growing", 1, Map.of());
+        produce("growing", 0, 30);
+        broker.admin()
+                .alterConsumerGroupOffsets("growing", Map.of(partition, new OffsetAndMetadata(5)))
+                .all()
+                .get();
+        broker.admin()
+                .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(10)))
+                .all()
+                .get();
+        String advice = awaitStop(source("growing", ""), "growing", 30);
+        broker.admin()
+                .deleteRecords(Map.of(partition, RecordsToDelete.beforeOffset(20)))
+                .all()
+                .get();
+
+        Process next =
+                source("growing", "", "--accept-gap=" + advice.replaceFirst("(?s).*--accept-gap (\\S+).*", "$1"));
+
+        assertThat(awaitStop(next, "growing", 30)).contains("offsets 5 to 19 of growing-0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"made, , -1", "older, cleanup.policy=delete, -1", "chosen, retention.ms=5000, 5000"})
+    void deadLettersExpireOnlyIfTheirOwnTopicSaysSo(String topic, String setting, String retentionMs) throws Exception {
+        broker.createTopic(topic, 1, Map.of());
+        if (setting != null) {
+            String[] pair = setting.split("=", 2);
+            broker.createTopic(topic + ".dead-letters", 1, Map.of(pair[0], pair[1]));
+        }
+        produce(topic, 0, 1);
+        Process source = source(topic, "");
+        TestCluster.await("the source reads", () -> broker.settled(topic) == 1);
+        stop(source);
+
+        var letters = new ConfigResource(ConfigResource.Type.TOPIC, topic + ".dead-letters");
+        assertThat(broker.admin().describeConfigs(List.of(letters)).all().get().values())
+                .extracting(config -> config.get("retention.ms").value())
+                .containsExactly(retentionMs);
+    }
+
+    @Test
+    void aGroupWhoseBookmarksMayHaveExpiredIsNotTakenForNew() throws Exception {
+        broker.createTopic("lapsed", 1, Map.of());
+        broker.createTopic("lapsed.dead-letters.bookmarks", 1, Map.of());
+        produce("lapsed", 0, 30);
+        broker.admin()
+                .deleteRecords(Map.of(new TopicPartition("lapsed", 0), RecordsToDelete.beforeOffset(10)))
+                .all()
+                .get();
+
+        assertThat(awaitStop(source("lapsed", "auto.offset.reset=latest"), "lapsed", 30))
+                .contains("may have expired");
+        assertThat(awaitStop(source("lapsed", ""), "lapsed", 30)).contains("offsets 0 to 9 of lapsed-0");
+        assertThat(awaitStop(source("lapsed", ""), "lapsed", 30)).contains("offsets 0 to 9 of lapsed-0");
     }
 
     @Test

@@ -1,0 +1,85 @@
+package dev.switchyard.system.connect;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.system.TestCluster;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("long")
+class KafkaGroupTest {
+    @RegisterExtension
+    static final TestCluster BILLING = TestCluster.small();
+
+    @RegisterExtension
+    static final Children CHILDREN = new Children();
+
+    @TempDir
+    static Path data;
+
+    private Broker broker;
+    private int produced;
+
+    @Test
+    void aGroupServesOneClusterAndPassesOnlyToItsHeirOrByTheOperatorsWord() throws Exception {
+        broker = Broker.start(CHILDREN, data);
+        BILLING.done("backup", data.resolve("backup"));
+        try (Admin unused = broker.admin();
+                TestCluster copy =
+                        TestCluster.awaitingRestore(TestCluster.SMALL).start()) {
+            broker.createTopic("usage", 2, Map.of());
+            Process billing = reading(source(BILLING));
+            assertThat(refusal(source(copy))).contains("is in the group 'switchyard'", "its own --group");
+            stop(reading(billing));
+            assertThat(refusal(source(copy)))
+                    .contains("--accept-gap switchyard@" + BILLING.status().clusterId());
+
+            copy.done("restore", data.resolve("backup"));
+            stop(reading(source(copy)));
+
+            String gap = "switchyard@" + copy.status().clusterId();
+            assertThat(refusal(source(BILLING))).contains(gap);
+            stop(reading(source(BILLING, "--accept-gap=" + gap)));
+        }
+    }
+
+    private Process source(TestCluster cluster, String... more) throws IOException {
+        Stream<String> usual = Stream.of(
+                "source", "kafka", "--dir=" + cluster.dir(), "--brokers=" + broker.address(), "--topic=usage");
+        return CHILDREN.switchyard(Stream.concat(usual, Stream.of(more)).toArray());
+    }
+
+    private Process reading(Process source) {
+        try (var producer = broker.producer(Map.of())) {
+            for (int partition = 0; partition < 2; partition++) {
+                byte[] event = Events.json("acme", "calls", produced++, Instant.now(), 1)
+                        .getBytes(UTF_8);
+                producer.send(new ProducerRecord<>("usage", partition, null, event));
+            }
+        }
+        TestCluster.await("it stops or reads", () -> !source.isAlive() || broker.settled("switchyard") == produced);
+        assertThat(source.isAlive()).as(CHILDREN.output(source)).isTrue();
+        return source;
+    }
+
+    private static String refusal(Process source) {
+        TestCluster.await("it stops", () -> !source.isAlive());
+        assertThat(source.exitValue()).as(CHILDREN.output(source)).isEqualTo(1);
+        return CHILDREN.output(source);
+    }
+
+    private static void stop(Process source) throws InterruptedException {
+        source.destroy();
+        assertThat(source.waitFor()).as(CHILDREN.output(source)).isZero();
+    }
+}
