@@ -2,6 +2,7 @@ package dev.switchyard.cli.operate;
 
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Text;
+import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.LateBill;
 import java.time.Duration;
@@ -37,6 +38,8 @@ final class LateBillCommand extends ClusterCommand {
             paramLabel = "N",
             description = "Exit 0 if just so many cannot be billed, as an earlier run said.")
     private long givenUp;
+
+    private boolean mayHaveBilled;
 
     @Override
     public Integer call() {
@@ -86,7 +89,15 @@ final class LateBillCommand extends ClusterCommand {
         if (after != null) {
             query.add("after=" + ClusterApi.escape(after));
         }
-        return api.postRepeatable("/v1/late-events/bill" + query, new byte[0], LateBill.class);
+        try {
+            LateBill page = api.postRepeatable("/v1/late-events/bill" + query, new byte[0], LateBill.class);
+            mayHaveBilled = true;
+            return page;
+        } catch (ApiException e) {
+            throw mayHaveBilled || e.outcomeUnknown()
+                    ? Failure.unknown(e.getMessage() + "\nSome events may be billed, and others not; run it again")
+                    : e;
+        }
     }
 
     private static LateBill sum(LateBill earlier, LateBill later) {

@@ -8,6 +8,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -19,6 +20,8 @@ import java.util.function.Supplier;
 final class CannedNode {
     private CannedNode() {}
 
+    record Refusal(int status) {}
+
     /** Runs a command against it, and returns the exit code. */
     static int run(Supplier<?> replies, Path dir, StringWriter said, List<String> command) throws IOException {
         return runByPath(path -> replies.get(), dir, said, command);
@@ -26,12 +29,16 @@ final class CannedNode {
 
     static int runByPath(Function<String, ?> replies, Path dir, StringWriter said, List<String> command)
             throws IOException {
+        return runByUri(call -> replies.apply(call.getPath()), dir, said, command);
+    }
+
+    static int runByUri(Function<URI, ?> replies, Path dir, StringWriter said, List<String> command)
+            throws IOException {
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", exchange -> {
-            exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody()
-                    .write(Json.encode(replies.apply(exchange.getRequestURI().getPath()))
-                            .copy());
+            Object reply = replies.apply(exchange.getRequestURI());
+            exchange.sendResponseHeaders(reply instanceof Refusal refusal ? refusal.status() : 200, 0);
+            exchange.getResponseBody().write(Json.encode(reply).copy());
             exchange.close();
         });
         Files.writeString(

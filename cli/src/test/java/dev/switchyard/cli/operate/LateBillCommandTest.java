@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -50,7 +52,16 @@ class LateBillCommandTest {
         assertThat(bill(reply, "--give-up", "2")).isZero();
     }
 
-    private int bill(Supplier<LateBill> replies, String... options) throws IOException {
+    @Test
+    void aRefusalAfterAPageIsBilledDoesNotSayThatNothingChanged() throws IOException {
+        Iterator<?> replies = List.of(new LateBill(5, 0, 0, 0, "next", 0, List.of()), new CannedNode.Refusal(401))
+                .iterator();
+
+        assertThat(bill(replies::next)).isEqualTo(3);
+        assertThat(bill(() -> new CannedNode.Refusal(401))).isEqualTo(1);
+    }
+
+    private int bill(Supplier<?> replies, String... options) throws IOException {
         List<String> arguments = new ArrayList<>(List.of("late", "bill"));
         arguments.addAll(List.of(options));
         return CannedNode.run(replies, dir, said, arguments);

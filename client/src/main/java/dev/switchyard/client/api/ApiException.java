@@ -21,6 +21,10 @@ public final class ApiException extends RuntimeException {
         return outcomeUnknown;
     }
 
+    ApiException withUnknownOutcome() {
+        return new ApiException(status, true, String.valueOf(getMessage()));
+    }
+
     /** Whether the same call may work later. */
     public boolean isTransient() {
         return status == 0 || status == 429 || status >= 500;

@@ -5,6 +5,7 @@ import dev.switchyard.protocol.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
+import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
@@ -54,6 +55,12 @@ final class HttpCalls {
 
     /** @param stallLimit for a pause within a reply */
     HttpCalls(Endpoints endpoints, Duration connectTimeout, Duration stallLimit) {
+        for (URI url : endpoints.urls()) {
+            if (endpoints.caFile() != null && !"https".equalsIgnoreCase(url.getScheme())) {
+                throw new IllegalArgumentException(
+                        "a CA file is given, but " + url + " would get the token in clear; use https://");
+            }
+        }
         this.stallLimit = stallLimit;
         this.endpoints = endpoints;
         http = HttpClient.newBuilder()
@@ -68,18 +75,23 @@ final class HttpCalls {
         long deadlineNs = System.nanoTime() + patience.toNanos();
         int nodes = endpoints.urls().size();
         int node = preferred.get();
+        boolean mayHaveActed = false;
         try {
             for (int attempt = 1; ; attempt++, node = (node + 1) % nodes) {
                 try {
                     return sendTo(endpoints.urls().get(node), call, reader);
                 } catch (ApiException e) {
+                    mayHaveActed |= e.outcomeUnknown() && !call.method().equals("GET");
                     if (!e.isTransient()) {
-                        throw e;
+                        // Any other refusal is a judgement of the request itself, which the earlier attempt met too.
+                        throw mayHaveActed && e.status() == HttpURLConnection.HTTP_UNAUTHORIZED
+                                ? e.withUnknownOutcome()
+                                : e;
                     }
                     preferred.compareAndSet(node, (node + 1) % nodes);
                     boolean outOfTime = attempt >= nodes && System.nanoTime() - deadlineNs >= 0;
                     if (outOfTime || (e.outcomeUnknown() && !call.repeatable())) {
-                        throw e;
+                        throw mayHaveActed ? e.withUnknownOutcome() : e;
                     }
                 }
                 if (attempt % nodes == 0) {

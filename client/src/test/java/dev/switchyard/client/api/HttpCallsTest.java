@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -88,6 +89,26 @@ class HttpCallsTest {
         });
 
         assertThatThrownBy(() -> read(Duration.ofMillis(200))).hasMessageContaining("no answer from");
+    }
+
+    @Test
+    void aWriteThatOneNodeMayHaveTakenStaysUnknownThoughTheNextIsDown() {
+        serve("/write", exchange -> exchange.sendResponseHeaders(503, -1));
+        List<URI> urls = List.of(
+                endpoints.urls().get(0),
+                URI.create("http://127.0.0.2:" + node.getAddress().getPort()));
+        ClusterApi api = new ClusterApi(new Endpoints(urls, "token", null)).withPatience(Duration.ZERO);
+
+        assertThatThrownBy(() -> api.postRepeatable("/write", new byte[0], Object.class))
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        failure -> assertThat(failure.outcomeUnknown()).isTrue());
+    }
+
+    @Test
+    void withACaFileNoTokenGoesOutInClear() {
+        assertThatThrownBy(() -> new ClusterApi(new Endpoints(endpoints.urls(), "token", Path.of("ca.pem"))))
+                .hasMessageContaining("in clear");
     }
 
     private ClusterApi api(Duration timeout) {

@@ -6,6 +6,7 @@ import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
 import dev.switchyard.connectors.Sender;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -27,7 +28,7 @@ import picocli.CommandLine.Parameters;
                     + " From a pipe it needs that room too.",
             "%nAn event with no verdict after a minute is unknown. Duplicates that this command's own"
                     + " retries may have made are reported as retried.",
-            "%nExit codes: 0 all counted, 1 some refused (the rest counted), 3 some unknown (run it again)."
+            "%nExit codes: 0 all counted, 1 some refused (the rest counted), 3 some unknown or unsent (run it again)."
         })
 public final class SendCommand implements Subcommand {
     @Parameters(paramLabel = "FILE", description = "The file, or - for standard input.")
@@ -56,6 +57,17 @@ public final class SendCommand implements Subcommand {
 
     @Override
     public Integer call() throws IOException {
+        // From this command, exit 1 says that every event which it does not list has counted.
+        try {
+            return send();
+        } catch (Failure e) {
+            throw e.exitCode() == Failure.REFUSED ? Failure.unknown(String.valueOf(e.getMessage())) : e;
+        } catch (AccessDeniedException e) {
+            throw Failure.unknown("permission denied: " + e.getFile());
+        }
+    }
+
+    private int send() throws IOException {
         if (Files.isDirectory(file)) {
             throw Failure.wrongCall(file + " is a folder; give one file of events");
         }

@@ -98,7 +98,7 @@ final class SendReport implements FileSender.Listener {
         out.result(
                 new Summary(tally, reasons, refusals, unknown == null ? null : unknown.line(), result.complete()),
                 text.toString());
-        if (unknown != null) {
+        if (unknown != null || !result.complete()) {
             return Failure.UNKNOWN;
         }
         return tally.refused() > 0 ? Failure.REFUSED : 0;
