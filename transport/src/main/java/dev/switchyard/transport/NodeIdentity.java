@@ -9,6 +9,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -54,6 +55,21 @@ record NodeIdentity(PrivateKey key, List<X509Certificate> chain) {
         X509TrustManager peer = (X509TrustManager) factory.getTrustManagers()[0];
         peer.checkServerTrusted(chain.toArray(X509Certificate[]::new), "UNKNOWN");
         peer.checkClientTrusted(chain.toArray(X509Certificate[]::new), "UNKNOWN");
+    }
+
+    /** Whether the authority's key has signed a certificate of the chain, or is that of one. */
+    boolean restsOn(X509Certificate authority) {
+        PublicKey its = authority.getPublicKey();
+        return chain.stream().anyMatch(link -> link.getPublicKey().equals(its) || isSignedBy(link, its));
+    }
+
+    private static boolean isSignedBy(X509Certificate link, PublicKey signer) {
+        try {
+            link.verify(signer);
+            return true;
+        } catch (GeneralSecurityException byAnother) {
+            return false;
+        }
     }
 
     static List<X509Certificate> certificates(Path file) throws GeneralSecurityException {

@@ -118,9 +118,10 @@ public final class NodeTls {
                 own.checkTrustedBy(authorities);
             }
             Instant authorityEnds = authorities.stream()
+                    .filter(own::restsOn)
                     .map(authority -> authority.getNotAfter().toInstant())
                     .max(Comparator.naturalOrder())
-                    .orElseThrow();
+                    .orElse(Instant.MAX);
             Instant ends = own.chain().stream()
                     .filter(link -> link.equals(own.chain().get(0))
                             || authorities.stream()

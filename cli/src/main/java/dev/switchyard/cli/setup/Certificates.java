@@ -32,6 +32,7 @@ import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509CertificateConverter;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
@@ -106,11 +107,24 @@ public final class Certificates {
             X509v3CertificateBuilder certificate =
                     draft(authority.getSubject(), new X500Name("CN=" + node), keys.getPublic(), validFrom, lifetime);
             addNodeExtensions(certificate, authority, hosts);
+            X509CertificateHolder signed = sign(certificate, signer);
+            requireSignedBy(signed, authority);
             write(folderOf(node).resolve(CA), authority);
             write(folderOf(node).resolve(NODE_KEY), new JcaPKCS8Generator(keys.getPrivate(), null));
-            write(folderOf(node).resolve(NODE), sign(certificate, signer));
+            write(folderOf(node).resolve(NODE), signed);
         } catch (GeneralSecurityException | OperatorCreationException e) {
             throw new IOException("cannot make a certificate: " + e.getMessage(), e);
+        }
+    }
+
+    private void requireSignedBy(X509CertificateHolder certificate, X509CertificateHolder authority) {
+        try {
+            JcaX509CertificateConverter converter = new JcaX509CertificateConverter();
+            converter
+                    .getCertificate(certificate)
+                    .verify(converter.getCertificate(authority).getPublicKey());
+        } catch (GeneralSecurityException e) {
+            throw Failure.refused(folder.resolve(CA_KEY) + " is not the key of the first certificate in " + caFile());
         }
     }
 
@@ -163,7 +177,12 @@ public final class Certificates {
 
     static X509CertificateHolder sign(X509v3CertificateBuilder certificate, PrivateKey key)
             throws OperatorCreationException {
-        return certificate.build(new JcaContentSignerBuilder("SHA256withECDSA").build(key));
+        String algorithm = switch (key.getAlgorithm()) {
+            case "EC", "ECDSA" -> "SHA256withECDSA";
+            case "RSA" -> "SHA256withRSA";
+            default -> key.getAlgorithm();
+        };
+        return certificate.build(new JcaContentSignerBuilder(algorithm).build(key));
     }
 
     private static KeyPair newKeys() throws GeneralSecurityException {

@@ -1,6 +1,7 @@
 package dev.switchyard.cli.setup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.switchyard.cli.Switchyard;
 import dev.switchyard.transport.CertificateFit;
@@ -13,16 +14,23 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.security.PrivateKey;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -189,6 +197,59 @@ class RenewalTest {
 
         assertThat(new NodeTls(root.folderOf("a"), "10.0.0.1").expires())
                 .isAfter(Instant.now().plus(Duration.ofDays(99)));
+    }
+
+    @Test
+    void aRenewalSignsWithAnAuthorityOfRsa() throws Exception {
+        KeyPair keys = KeyPairGenerator.getInstance("RSA").generateKeyPair();
+        ownAuthority(keys, Instant.now().plus(Duration.ofDays(900)));
+
+        run("certs", "a=10.0.0.1", "--renew", "--out", folder.toString());
+
+        assertThatNoException()
+                .isThrownBy(() -> CertificateCheck.read(folder.resolve("a")).verify(keys.getPublic()));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"RSA", "EC"})
+    void aRenewalWithTheWrongKeyChangesNothing(String kind) throws Exception {
+        run("certs", "a=10.0.0.1", "--out", folder.toString());
+        String key = Files.readString(folder.resolve("a/node.key"));
+        Certificates.write(
+                folder.resolve("ca.key"),
+                new JcaPKCS8Generator(
+                        KeyPairGenerator.getInstance(kind).generateKeyPair().getPrivate(), null));
+        PrintWriter said = new PrintWriter(new StringWriter());
+
+        int exitCode = Switchyard.run(said, said, "certs", "a=10.0.0.1", "--renew", "--out", folder.toString());
+
+        assertThat(folder.resolve("a/node.key")).hasContent(key);
+        assertThat(exitCode).isEqualTo(1);
+    }
+
+    @Test
+    void aCertificateEndsWithItsOwnAuthorityThoughTheFileHasALaterOne() throws Exception {
+        Instant ends = Instant.ofEpochSecond(Instant.now().getEpochSecond() + 3600);
+        Certificates own = ownAuthority(KeyPairGenerator.getInstance("EC").generateKeyPair(), ends);
+        own.issue("a", List.of("10.0.0.1"), Duration.ofDays(100));
+        Certificates next = new Certificates(folder.resolve("next"));
+        next.issue("a", List.of("10.0.0.1"), Duration.ofDays(100));
+        Files.writeString(folder.resolve("a/ca.pem"), Files.readString(next.caFile()), StandardOpenOption.APPEND);
+
+        assertThat(new NodeTls(own.folderOf("a"), "10.0.0.1").expires()).isEqualTo(ends);
+    }
+
+    private Certificates ownAuthority(KeyPair keys, Instant ends) throws Exception {
+        X500Name name = new X500Name("CN=own");
+        String algorithm = keys.getPublic().getAlgorithm().equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA";
+        Certificates.write(folder.resolve("ca.key"), new JcaPKCS8Generator(keys.getPrivate(), null));
+        Certificates.write(
+                folder.resolve("ca.pem"),
+                new JcaX509v3CertificateBuilder(
+                                name, BigInteger.ONE, Date.from(Instant.EPOCH), Date.from(ends), name, keys.getPublic())
+                        .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                        .build(new JcaContentSignerBuilder(algorithm).build(keys.getPrivate())));
+        return new Certificates(folder);
     }
 
     private void issueThroughIntermediate(Certificates root, Instant begins, Instant ends) throws Exception {
