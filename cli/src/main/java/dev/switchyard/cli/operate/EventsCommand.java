@@ -4,14 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.block.JsonValues;
+import dev.switchyard.core.worker.MeterDefinitions;
 import dev.switchyard.protocol.Bytes;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -38,7 +42,10 @@ public final class EventsCommand extends ClusterCommand {
     @Option(names = "--to", required = true, paramLabel = "TIME", description = "Events of this time are left out.")
     private String to = "";
 
-    @Option(names = "--meter", paramLabel = "TYPE", description = "Only events of this type.")
+    @Option(
+            names = "--meter",
+            paramLabel = "NAME",
+            description = "Only events of this type, or of the types on which a meter of this name is defined.")
     private @Nullable String meter;
 
     @Option(names = "--id", paramLabel = "ID", description = "Only events with this id.")
@@ -49,20 +56,53 @@ public final class EventsCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
         ClusterApi api = cluster.api().withTimeout(PATIENCE).withPatience(PATIENCE);
-        String path = "/v1/tenant-events?limit=10000" + parameter("tenant", tenant) + parameter("from", from)
-                + parameter("to", to) + parameter("meter", meter) + parameter("id", id);
         try {
-            String next = null;
-            do {
-                next = print(api.getBytes(path + parameter("after", next)));
-            } while (next != null && !out.stdout().checkError());
+            if (meter == null) {
+                printAll(api, null);
+            } else {
+                for (String type : typesOf(meter, api)) {
+                    printAll(api, type);
+                }
+            }
         } catch (ApiException e) {
             throw printed == 0 ? e : Failure.unknown("the list is cut short: " + e.getMessage());
         }
         if (out.json()) {
             out.stdout().println(printed == 0 ? "[]" : "]");
         }
+        if (printed == 0) {
+            out.note("No event matches."
+                    + (meter == null ? "" : " If a job makes that meter, give its events' type instead."));
+        }
         return 0;
+    }
+
+    private Set<String> typesOf(String name, ClusterApi api) {
+        Set<String> types = new TreeSet<>();
+        for (JsonNode version :
+                api.get("/v1/status?partial=true", JsonNode.class).path("versions")) {
+            JsonNode build = version.path("build");
+            JsonNode definitions = build.path("settings").path(MeterDefinitions.SETTING);
+            if (definitions.isTextual() && !build.hasNonNull("jar_sha256")) {
+                types.addAll(MeterDefinitions.typesOf(name, definitions.textValue()));
+            }
+        }
+        types.remove(name);
+        if (!types.isEmpty()) {
+            out.note("The meter " + name + " takes events of type " + String.join(", ", types)
+                    + ". These are all of them, whatever its `where`.");
+        }
+        types.add(name);
+        return types;
+    }
+
+    private void printAll(ClusterApi api, @Nullable String type) throws IOException {
+        String path = "/v1/tenant-events?limit=10000" + parameter("tenant", tenant) + parameter("from", from)
+                + parameter("to", to) + parameter("meter", type) + parameter("id", id);
+        String next = null;
+        do {
+            next = print(api.getBytes(path + parameter("after", next)));
+        } while (next != null && !out.stdout().checkError());
     }
 
     private static String parameter(String name, @Nullable String value) {

@@ -17,6 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
@@ -70,6 +71,25 @@ class BuildOptionsTest {
         assertThat(CommandCheck.invalid(
                         new Command.Deploy("v2", null, meters), Settings.of(List.of(60L), 900, 300, 2, 1)))
                 .isNull();
+        assertThatCode(() -> new StockJob().configure(meters)).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            {'name':'m','type':'t','value':'bytes '}                      | white space
+            {'name':'m','type':'t\u00a0'}                                 | white space
+            {'name':'m','type':'t','where':{'region':['eu',' us']}}       | white space
+            {'name':'m','type':'t','by':['region,zone']}                  | one field
+            {'name':'m','type':'t','where':{'status':'>=200'}}            | equality
+            {'name':'m','type':'t'},{'name':'m','type':'u','aggregate':'max'} | two rows
+            """)
+    void aSlipThatWouldBillNothingOrTwoRowsIsRefusedInANewBuildOnly(String definitions, String cause) {
+        Map<String, String> meters = Map.of("meters", "[" + definitions.replace('\'', '"') + "]");
+
+        assertThat(CommandCheck.invalid(
+                        new Command.Deploy("v2", null, meters), Settings.of(List.of(60L), 900, 300, 2, 1)))
+                .asString()
+                .contains(cause);
         assertThatCode(() -> new StockJob().configure(meters)).doesNotThrowAnyException();
     }
 }

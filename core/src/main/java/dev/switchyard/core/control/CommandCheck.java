@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.core.control.cluster.ArchiveUrl;
 import dev.switchyard.core.worker.MeterDefinitions;
+import dev.switchyard.core.worker.MeterSlips;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Partitioner;
@@ -130,7 +131,7 @@ public final class CommandCheck {
                 settings.keySet().stream().allMatch(UTF_8.newEncoder()::canEncode),
                 "a setting's key has half of a surrogate pair");
         String meters = jar == null ? settings.get(MeterDefinitions.SETTING) : null;
-        String misspelled = meters == null ? null : MeterDefinitions.misspelledField(meters);
+        String misspelled = meters == null ? null : MeterSlips.first(meters);
         if (misspelled != null) {
             throw Refusal.because(misspelled);
         }

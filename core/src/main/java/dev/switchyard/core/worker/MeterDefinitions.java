@@ -17,24 +17,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the stock job's setting {@code meters}. It is strict, since a misspelled key would bill the wrong thing. */
 public final class MeterDefinitions {
     public static final String SETTING = "meters";
 
     private static final String OTHERWISE = "otherwise";
-    private static final String VERBATIM = "verbatim";
+    static final String VERBATIM = "verbatim";
     private static final List<String> KEYS =
             List.of("name", "type", "value", "aggregate", "by", "where", OTHERWISE, "key", "expires", VERBATIM);
-    /** JSONPath, jq, a JSON pointer, a path from the event's top, or an index. */
-    private static final Pattern OTHER_SYNTAX = Pattern.compile("^(\\$[.\\[]|[./]|data[.\\[])|\\[(\\d*|\\*)]");
 
     private MeterDefinitions() {}
 
@@ -44,38 +38,17 @@ public final class MeterDefinitions {
         return tree(json).toString();
     }
 
-    /**
-     * Names a field that is written as other tools write paths, and so would be in no event. Only a new build is held to
-     * this, since one that is deployed must still start. Null if there is none, or if the job will refuse the list anyway.
-     */
-    public static @Nullable String misspelledField(String json) {
-        JsonNode list;
+    /** The event types on which a list defines that meter; none if the list is one that no job can run. */
+    public static List<String> typesOf(String meter, String json) {
         try {
-            list = tree(json);
+            return byType(json).values().stream()
+                    .flatMap(List::stream)
+                    .filter(definition -> definition.meter().name().equals(meter))
+                    .map(MeterDefinition::type)
+                    .toList();
         } catch (IllegalArgumentException e) {
-            return null;
+            return List.of();
         }
-        for (int i = 0; i < list.size(); i++) {
-            JsonNode definition = list.path(i);
-            Optional<String> path =
-                    fieldsOf(definition).filter(OTHER_SYNTAX.asPredicate()).findFirst();
-            if (path.isPresent() && !definition.path(VERBATIM).booleanValue()) {
-                return "meter definition " + (i + 1) + ": '" + path.get()
-                        + "' would match no field. Name a field of data"
-                        + " with nothing before it, and dots for nesting, as in 'tokens' or 'usage.tokens'."
-                        + " If data does have a field of that very name, add \"verbatim\": true";
-            }
-        }
-        return null;
-    }
-
-    private static Stream<String> fieldsOf(JsonNode definition) {
-        Stream<JsonNode> named = Stream.concat(
-                Stream.of(definition.path("value"), definition.path("key")),
-                definition.path("by").valueStream());
-        return Stream.concat(
-                named.map(JsonNode::asText),
-                definition.path("where").propertyStream().map(Map.Entry::getKey));
     }
 
     static Map<String, List<MeterDefinition>> byType(String json) {
@@ -105,7 +78,7 @@ public final class MeterDefinitions {
         ofItsType.add(definition);
     }
 
-    private static JsonNode tree(String json) {
+    static JsonNode tree(String json) {
         try {
             return Json.MAPPER
                     .reader()
