@@ -47,18 +47,33 @@ public record Refusal(long atS, byte code, String detail, boolean asText, Bytes 
         return verdict() == Verdict.TOO_LATE;
     }
 
-    /** Whether it tells how its identity stands, where the other does not. Of two late events the first is billed. */
-    public boolean supersedes(Refusal other) {
+    /**
+     * Whether it tells how its identity stands, where the other does not. Of two late events, the first that can be billed is.
+     *
+     * @param forgottenS a backfill with this time or an earlier one is refused, since it may have counted
+     */
+    public boolean supersedes(Refusal other, long forgottenS) {
         if (isLate() && other.isLate()) {
-            // One that may have counted is never billed, and must not hide a resend that can be.
+            if (canBeBilled(forgottenS) != other.canBeBilled(forgottenS)) {
+                return canBeBilled(forgottenS);
+            }
             return code == other.code ? atS < other.atS : code != Verdict.MAY_HAVE_COUNTED;
         }
         return atS > other.atS || (atS == other.atS && isSettled() && !other.isSettled());
     }
 
     /** Of two records for one identity, in their order, the one that tells how it stands. */
-    public static Refusal standing(Refusal first, Refusal second) {
-        return (second.isLate() ? second.supersedes(first) : !first.supersedes(second)) ? second : first;
+    public static Refusal standing(Refusal first, Refusal second, long forgottenS) {
+        return (second.isLate() ? second.supersedes(first, forgottenS) : !first.supersedes(second, forgottenS))
+                ? second
+                : first;
+    }
+
+    private boolean canBeBilled(long forgottenS) {
+        EventReader late = decoded();
+        return code != Verdict.MAY_HAVE_COUNTED
+                && !EventFormat.isClamped(late.timeNanos())
+                && late.timeS() > forgottenS;
     }
 
     public Verdict verdict() {

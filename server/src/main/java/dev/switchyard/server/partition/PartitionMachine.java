@@ -467,7 +467,8 @@ final class PartitionMachine implements ReplicatedMachine {
             return new ReplicaLists.View(
                     Objects.requireNonNull(open).lists,
                     state.refusals(),
-                    state.routing().logs(node.settings()));
+                    state.routing().logs(node.settings()),
+                    identities.forgottenThroughS());
         });
     }
 

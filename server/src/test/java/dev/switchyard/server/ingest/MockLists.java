@@ -22,17 +22,22 @@ final class MockLists implements LedLists {
     private final List<ReplicaLists.View> views = new ArrayList<>();
     private int runs;
 
+    /** Whether the lists cannot be read, as when a leader has just lost its place. */
+    volatile boolean away;
+
     MockLists(Path folder, int logs) throws IOException {
         while (views.size() < 2 * logs) { // With those that a split would add.
             ReplicaLists lists =
                     new ReplicaLists(Files.createTempDirectory(folder, "log"), null, ListEnds.START, damage -> {});
-            views.add(new ReplicaLists.View(lists, ListEnds.START, logs));
+            views.add(new ReplicaLists.View(lists, ListEnds.START, logs, Long.MIN_VALUE));
         }
     }
 
     @Override
     public synchronized CompletableFuture<ReplicaLists.View> listsOf(int log) {
-        return CompletableFuture.completedFuture(views.get(log));
+        return away
+                ? CompletableFuture.failedFuture(new IllegalStateException("away"))
+                : CompletableFuture.completedFuture(views.get(log));
     }
 
     @Override
@@ -42,7 +47,7 @@ final class MockLists implements LedLists {
         }
         ReplicaLists.View view = views.get(log);
         view.lists().append(view.ends().of(run.list()), run);
-        views.set(log, new ReplicaLists.View(view.lists(), view.ends().after(run), view.logs()));
+        views.set(log, new ReplicaLists.View(view.lists(), view.ends().after(run), view.logs(), view.forgottenS()));
         runs++;
         return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.JUDGED));
     }
@@ -58,7 +63,7 @@ final class MockLists implements LedLists {
 
     /** Only the logs learn of it. */
     synchronized void split() {
-        views.replaceAll(view -> new ReplicaLists.View(view.lists(), view.ends(), 2 * view.logs()));
+        views.replaceAll(view -> new ReplicaLists.View(view.lists(), view.ends(), 2 * view.logs(), view.forgottenS()));
     }
 
     synchronized int runs() {
@@ -67,5 +72,9 @@ final class MockLists implements LedLists {
 
     synchronized long count(RefusalList list) {
         return views.stream().mapToLong(view -> view.ends().of(list).count()).sum();
+    }
+
+    synchronized void forgetThrough(long timeS) {
+        views.replaceAll(view -> new ReplicaLists.View(view.lists(), view.ends(), view.logs(), timeS));
     }
 }

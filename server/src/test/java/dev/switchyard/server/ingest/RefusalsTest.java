@@ -240,6 +240,46 @@ class RefusalsTest extends IngestFixture {
     }
 
     @Test
+    void aBackfillGetsNoVerdictUntilItsEventIsOffTheList() {
+        Bytes listed = lateAt("2001-01-01T00:00:00Z");
+        first.ingest.gateway().submit(listed, 1).join();
+        EventReader event = new EventReader(listed);
+        event.next();
+        Verdicts adjusted =
+                new Verdicts(Verdicts.Outcome.JUDGED, MockNodes.LOG_TIME_S, new byte[] {Verdict.ADJUSTED.code()});
+        PartitionIngress backfill =
+                first.ingest.refusals().aroundBackfill((log, events) -> CompletableFuture.completedFuture(adjusted));
+
+        cluster.lists.away = true;
+        assertThat(backfill.submit(cluster.partitionOf(event), listed).join().get(0))
+                .isEqualTo(Verdict.UNKNOWN);
+
+        cluster.lists.away = false;
+        assertThat(backfill.submit(cluster.partitionOf(event), listed).join().get(0))
+                .isEqualTo(Verdict.ADJUSTED);
+        assertThat(late(0)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0001, 2003", "2000, 2003", "2002, 2002"})
+    void ofTwoRefusalsTheFirstThatCanStillBeBilledIsListed(String firstYear, String listedYear) {
+        first.ingest.gateway().submit(lateAt(firstYear + "-01-01T00:00:00Z"), 1).join();
+        first.ingest.gateway().submit(lateAt("2003-01-01T00:00:00Z"), 1).join();
+        if (!firstYear.equals("0001")) {
+            cluster.lists.forgetThrough(Instant.parse("2001-01-01T00:00:00Z").getEpochSecond());
+        }
+
+        assertThat(late(0))
+                .extracting(LateEvents.Event::time)
+                .containsExactly(Instant.parse(listedYear + "-01-01T00:00:00Z"));
+    }
+
+    private static Bytes lateAt(String time) {
+        return decode("{'id':'1','source':'s','subject':'t','type':'m','time':'" + time + "'}")
+                .run();
+    }
+
+    @Test
     void aListingNamesTheNodesOfALogThatItCouldNotReadOrDoesNotKnowOf() {
         cluster.lists.split();
 

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.function.BiPredicate;
 
 /** One log's list as its readers see it: by key, each identity once. */
-record IndexedList(RefusalReader records, RefusalIndex index, RefusalKeys keys) {
+record IndexedList(RefusalReader records, RefusalIndex index, RefusalKeys keys, long forgottenS) {
     RefusalPage page(RefusalQuery query) throws IOException {
         byte[] prefix = keys.prefix(query.tenant());
         byte[] after = query.after();
@@ -80,8 +80,8 @@ record IndexedList(RefusalReader records, RefusalIndex index, RefusalKeys keys) 
 
     /** @param readBytes of all the identity's records, since a sender may have repeated it very often */
     private record Standing(Refusal refusal, long readBytes) {
-        Standing then(Standing next) {
-            return new Standing(Refusal.standing(refusal, next.refusal), readBytes + next.readBytes);
+        Standing then(Standing next, long forgottenS) {
+            return new Standing(Refusal.standing(refusal, next.refusal, forgottenS), readBytes + next.readBytes);
         }
     }
 
@@ -92,7 +92,7 @@ record IndexedList(RefusalReader records, RefusalIndex index, RefusalKeys keys) 
                 Refusal refusal = records.at(position);
                 Standing alone = new Standing(
                         refusal, RefusalKeys.LENGTH + refusal.event().length());
-                byKey.merge(keys.of(refusal), alone, Standing::then);
+                byKey.merge(keys.of(refusal), alone, (earlier, later) -> earlier.then(later, forgottenS));
             }
         }
         return byKey;

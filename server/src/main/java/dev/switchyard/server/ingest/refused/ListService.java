@@ -92,7 +92,8 @@ final class ListService implements AutoCloseable {
                         run.list(),
                         list -> list.select(
                                 run.refusals(),
-                                (old, standing) -> standing.map(old::supersedes).orElse(true))))
+                                (old, standing) -> standing.map(other -> old.supersedes(other, list.forgottenS()))
+                                        .orElse(true))))
                 .thenCompose(
                         news -> RemoteLists.inRuns(run.list(), news, run.skipped(), true, some -> append(log, some)))
                 .whenComplete((done, failure) -> ended.complete(null));
@@ -125,7 +126,7 @@ final class ListService implements AutoCloseable {
                                         RpcException.Kind.FAILED, "nobody waits for the answer any more");
                             }
                             try {
-                                return view.lists().ask(list, view.ends(), question);
+                                return view.lists().ask(list, view.ends(), view.forgottenS(), question);
                             } catch (IOException | MalformedException e) {
                                 throw new RpcException(RpcException.Kind.NOT_LEADER, "the list cannot be read: " + e);
                             }

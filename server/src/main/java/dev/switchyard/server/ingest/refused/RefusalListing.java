@@ -40,7 +40,7 @@ public final class RefusalListing {
             return new Listed(
                     Stream.concat(logs.stream(), next.logs.stream()).toList(),
                     key,
-                    Refusal.standing(refusal, next.refusal));
+                    Refusal.standing(refusal, next.refusal, Long.MIN_VALUE));
         }
     }
 

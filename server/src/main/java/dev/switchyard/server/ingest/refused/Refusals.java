@@ -50,6 +50,7 @@ public final class Refusals implements AutoCloseable {
     private final OldLists oldLists;
     private final RefusalListing listing;
     private final AtomicLong waitingBytes = new AtomicLong();
+    private final AtomicLong settlingBytes = new AtomicLong();
 
     /** Invalid events that were not kept, and that no log has been told of yet. */
     private final AtomicLong skipped = new AtomicLong();
@@ -78,13 +79,18 @@ public final class Refusals implements AutoCloseable {
                         : CompletableFuture.completedFuture(verdicts));
     }
 
-    /** As {@link #around}. As far as it keeps up, it also takes the events that have now counted off the late list. */
+    /**
+     * As {@link #around}. It also takes the events that have now counted off the late list, and gives no verdict until it has: the
+     * sender then sends them again, and as duplicates they are taken off too.
+     */
     public PartitionIngress aroundBackfill(PartitionIngress ingress) {
         PartitionIngress keeping = around(ingress);
-        return (log, events) -> keeping.submit(log, events)
-                .thenCompose(verdicts -> has(verdicts, Verdict.ADJUSTED) || has(verdicts, Verdict.DUPLICATE)
-                        ? settle(log, events, verdicts).thenApply(settled -> verdicts)
-                        : CompletableFuture.completedFuture(verdicts));
+        return (log, events) -> settlingBytes.get() >= MAX_WAITING_BYTES
+                ? CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED))
+                : keeping.submit(log, events)
+                        .thenCompose(verdicts -> has(verdicts, Verdict.ADJUSTED) || has(verdicts, Verdict.DUPLICATE)
+                                ? settle(log, events, verdicts)
+                                : CompletableFuture.completedFuture(verdicts));
     }
 
     /** For events that reach no log. It copies their texts, and completes normally within about a second. */
@@ -114,18 +120,21 @@ public final class Refusals implements AutoCloseable {
                 () -> skipped.addAndGet(untold + invalid.size()));
     }
 
-    private CompletableFuture<Void> settle(int log, Bytes events, Verdicts verdicts) {
-        return ifThereIsRoom(
-                events.length(),
-                () -> {
-                    Bytes own = Bytes.of(events.copy()); // The sender's array is used again once it has the verdicts.
-                    long atS = Math.max(verdicts.loggedAtS(), link.timeline().timeS());
-                    Function<RefusalKeys, List<Refusal>> settlements = keys -> recordsOf(
-                            own, verdicts, Verdict::isCounted, (index, event) -> Refusal.settled(atS, keys.of(event)));
-                    return CompletableFuture.allOf(
-                            service.settleListed(log, settlements), settleIn(formerLogs(log, own), settlements));
-                },
-                () -> {});
+    private CompletableFuture<Verdicts> settle(int log, Bytes events, Verdicts verdicts) {
+        Bytes own = Bytes.of(events.copy()); // The work may outlast the answer.
+        long atS = Math.max(verdicts.loggedAtS(), link.timeline().timeS());
+        Function<RefusalKeys, List<Refusal>> settlements = keys ->
+                recordsOf(own, verdicts, Verdict::isCounted, (index, event) -> Refusal.settled(atS, keys.of(event)));
+        CompletableFuture<Void> begun = CompletableFuture.allOf(
+                service.settleListed(log, settlements), settleIn(formerLogs(log, own), settlements));
+        settlingBytes.addAndGet(own.length());
+        Verdicts inDoubt = Verdicts.of(Verdicts.Outcome.IN_DOUBT);
+        return begun.handle((done, failure) -> {
+                    settlingBytes.addAndGet(-own.length());
+                    return failure == null ? verdicts : inDoubt;
+                })
+                .copy()
+                .completeOnTimeout(inDoubt, RemoteLists.PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** A refusal stays in the log that made it. These may have had the events before a split, or before their buckets were widened. */

@@ -69,7 +69,8 @@ public final class ReplicaLists implements AutoCloseable {
             RefusalKeys keys = new RefusalKeys();
             try (RefusalReader records = files.read(end)) {
                 billed.catchUp(records, keys);
-                return records.dropped() + new IndexedList(records, billed, keys).unsettledInOldestFile();
+                return records.dropped()
+                        + new IndexedList(records, billed, keys, Long.MIN_VALUE).unsettledInOldestFile();
             } catch (IOException | MalformedException e) {
                 LOG.warn("Billed events may count as dropped: {}", e.toString());
                 return Long.MAX_VALUE;
@@ -77,8 +78,8 @@ public final class ReplicaLists implements AutoCloseable {
         }
     }
 
-    /** The lists as of one place in the log, and how many logs there were then. */
-    public record View(ReplicaLists lists, ListEnds ends, int logs) {}
+    /** The lists as of one place in the log, how many logs there were then, and through which event time identities were forgotten. */
+    public record View(ReplicaLists lists, ListEnds ends, int logs, long forgottenS) {}
 
     interface Question<T> {
         T ask(IndexedList list) throws IOException;
@@ -126,14 +127,14 @@ public final class ReplicaLists implements AutoCloseable {
     }
 
     /** One thread asks, and the first question after a flood takes seconds. */
-    <T> T ask(RefusalList list, ListEnds through, Question<T> question) throws IOException {
+    <T> T ask(RefusalList list, ListEnds through, long forgottenS, Question<T> question) throws IOException {
         Kept kept = kept(list);
         RefusalIndex index = Objects.requireNonNullElseGet(kept.index.get(), () -> new RefusalIndex(any -> true));
         kept.index = new SoftReference<>(index);
         RefusalKeys keys = new RefusalKeys();
         try (RefusalReader records = kept.files.read(through.of(list))) {
             index.catchUp(records, keys);
-            return question.ask(new IndexedList(records, index, keys));
+            return question.ask(new IndexedList(records, index, keys, forgottenS));
         } catch (IOException | MalformedException e) {
             reportIfDamage(e);
             throw e;

@@ -53,7 +53,11 @@ class ReplicaListsTest {
         }
 
         RefusalPage page(@Nullable String tenant, byte @Nullable [] after, int limit) throws IOException {
-            return lists.ask(LATE, ends, list -> list.page(new RefusalQuery(LATE, tenant, after, limit, 1 << 20, 1)));
+            return lists.ask(
+                    LATE,
+                    ends,
+                    Long.MIN_VALUE,
+                    list -> list.page(new RefusalQuery(LATE, tenant, after, limit, 1 << 20, 1)));
         }
 
         List<Refusal> all(@Nullable String tenant, int limit) throws IOException {
