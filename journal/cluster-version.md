@@ -108,3 +108,12 @@ This holds only for the first five minutes, since a founder that starts later co
 - A release that drops version 1 must put its oldest version into the charter, since `ControlState.founding` must give the same state in every release.
 - Events are also decoded in `send` and the Kafka source, which do not learn the active version. A gate in the decoder needs it in the hello's answer.
 - A few messages of `raft` and replies of the ledger are read with the lenient `Json.decode`. None of them is copied into a log.
+
+## In 0.6: a real previous release, and a version in the charter
+
+`system-tests/upgrade/run` now builds 0.5.0 from the history, and the make-believe release is gone. That one could only show that the gate works, never that a change had one.
+After each of the ten restarts the run backfills sums and levels, restates a tenant, and asks every node for all that was sealed or adjusted before. The sink, the Kafka source and the Java client of 0.5 run meanwhile.
+Its backup, its archive and the archive that both releases wrote are restored at the end. `format-tests` keeps the logs that 0.5 recorded, which no script writes again.
+
+The first wrong guess of the gate was that a new cluster could begin at version 1 and be raised a moment later. Its first large window, and every backfill into the time before its founding, would have had the old rules for good.
+A charter of format 5 now founds at version 2. The worry above, that `init` may have run long before, does no harm: an older charter founds at 1, and is raised as before. The cost is that nodes of 0.5 refuse a new charter.
