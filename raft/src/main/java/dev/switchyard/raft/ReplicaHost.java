@@ -3,6 +3,7 @@ package dev.switchyard.raft;
 import dev.switchyard.protocol.GroupId;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** All the replicas on one node. It opens those on its disk when it starts, and those that leaders move here. */
@@ -33,6 +34,16 @@ public interface ReplicaHost extends AutoCloseable {
      * and rebuilds the replica behind the gate if the group's configuration names this node. Safe to repeat.
      */
     void rejoin(GroupId group, List<String> nodes);
+
+    /**
+     * Tells a replica of this node where control places its group. It asks those nodes whenever it is in doubt.
+     *
+     * @param confirmed whether a leader of control that commits has just said so
+     */
+    void locate(GroupId group, List<String> nodes, boolean confirmed);
+
+    /** The groups of which this node has no replica, though a member has asked it for one since the last call. */
+    Set<GroupId> takeAskedFor();
 
     Map<GroupId, Replica> replicas();
 

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>It does not wait for a member that is {@linkplain VoteOut voted out}.
  *
  * <p>If damage has taken a committed entry from all their logs, the floor is that entry, and so nobody is elected.
+ *
+ * <p>A group can move away without one of its members hearing of it. So an empty replica does not take the word of a single one
+ * while another is empty too: the three would run a second copy of the group.
  */
 public final class Gate {
     private final ReplicaId self;
@@ -29,6 +32,8 @@ public final class Gate {
     private Position floor = Position.START;
     private boolean caughtUp;
     private boolean lost;
+    private boolean unwitnessed;
+    private List<String> confirmedNodes = List.of();
     private List<String> waitingFor;
 
     public Gate(ReplicaId self, List<ReplicaId> members) {
@@ -63,8 +68,22 @@ public final class Gate {
                         && !id.equals(excused)
                         && heard.stream().filter(counts).noneMatch(report -> id.equals(report.replica())))
                 .toList();
+        unwitnessed = false;
         if (!silent.isEmpty() && !declaredCurrent) {
             waitingFor = open ? List.of() : ReplicaId.nodesOf(silent);
+            return;
+        }
+        List<ReplicaId> empty = heard.stream()
+                .filter(Report::fromRebuiltDisk)
+                .map(report -> Objects.requireNonNull(report.replica()))
+                .toList();
+        List<ReplicaId> alsoEmpty = empty.stream()
+                .filter(id -> !id.equals(self) && !id.equals(excused))
+                .toList();
+        boolean confirmed = open || declaredCurrent || confirmedNodes.containsAll(ReplicaId.nodesOf(members));
+        if (!confirmed && empty.contains(self) && !alsoEmpty.isEmpty() && heard.size() - empty.size() == 1) {
+            unwitnessed = true;
+            waitingFor = ReplicaId.nodesOf(alsoEmpty);
             return;
         }
         if (!open && !mayOpen) {
@@ -121,6 +140,16 @@ public final class Gate {
     /** Lets a round count although some peers are silent, or all have lost entries. */
     public synchronized void declareCurrent() {
         declaredCurrent = true;
+    }
+
+    /** Takes the nodes on which a working leader of control places the group. */
+    public synchronized void confirm(List<String> nodes) {
+        confirmedNodes = nodes;
+    }
+
+    /** Whether it stays closed only because a single member says that the group is still here. */
+    public synchronized boolean isUnwitnessed() {
+        return unwitnessed;
     }
 
     /** Whether this replica may vote for, or be, a candidate for that term with that log. */

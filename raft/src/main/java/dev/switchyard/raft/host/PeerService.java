@@ -92,6 +92,8 @@ record PeerService(HostContext context, RatisHost host) {
         RatisReplica replica = host.replica(question.group());
         if (replica != null && question.asker() != null) {
             replica.askedBy(question.asker());
+        } else if (question.asker() != null) {
+            host.noteAskedFor(question.group());
         }
         CompletableFuture<Void> noted = replica == null
                 ? CompletableFuture.completedFuture(null)

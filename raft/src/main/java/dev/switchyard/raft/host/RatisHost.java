@@ -6,8 +6,10 @@ import dev.switchyard.raft.DiskRoom;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicaHost;
 import dev.switchyard.raft.message.Peers;
+import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
+import dev.switchyard.raft.store.CommitMark;
 import dev.switchyard.raft.store.ReplicaFolder;
 import dev.switchyard.raft.store.Snapshots;
 import dev.switchyard.transport.Loops;
@@ -24,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -89,6 +92,7 @@ public final class RatisHost implements ReplicaHost {
     private final Map<GroupId, RatisReplica> replicas = new ConcurrentHashMap<>();
     private final Map<GroupId, Replica> handles = new ConcurrentHashMap<>();
     private final Map<GroupId, Report> tombstones = new ConcurrentHashMap<>();
+    private final Set<GroupId> askedFor = ConcurrentHashMap.newKeySet();
     private final Rejoiner rejoiner;
     private final Lifelines lifelines;
     private long tickedNs = System.nanoTime();
@@ -246,7 +250,7 @@ public final class RatisHost implements ReplicaHost {
         if (!nodes.contains(context.node())) {
             throw new IllegalArgumentException(context.node() + " is not among the founders " + nodes);
         }
-        rebuild(group, new ReplicaId(context.node(), 0), ReplicaId.founders(nodes));
+        rebuild(group, new ReplicaId(context.node(), 0), ReplicaId.founders(nodes), Position.START);
     }
 
     @Override
@@ -280,10 +284,34 @@ public final class RatisHost implements ReplicaHost {
         }
     }
 
-    /** Makes an empty replica, behind the gate, unless this node has one or knows that id to be removed. */
-    synchronized void rebuild(GroupId group, ReplicaId id, List<ReplicaId> members) {
+    @Override
+    public void locate(GroupId group, List<String> nodes, boolean confirmed) {
+        RatisReplica replica = replicas.get(group);
+        if (replica != null) {
+            replica.locate(nodes, confirmed);
+        }
+    }
+
+    void noteAskedFor(GroupId group) {
+        askedFor.add(group);
+    }
+
+    @Override
+    public Set<GroupId> takeAskedFor() {
+        Set<GroupId> taken = Set.copyOf(askedFor);
+        askedFor.removeAll(taken);
+        return taken;
+    }
+
+    /**
+     * Makes an empty replica, behind the gate, unless this node has one or knows that id to be removed.
+     *
+     * @param committed an entry of the group, so that replicas which are all rebuilt do not take it for a new one
+     */
+    synchronized void rebuild(GroupId group, ReplicaId id, List<ReplicaId> members, Position committed) {
         if (!replicas.containsKey(group) && !isBuried(group, id)) {
-            openLater(create(group, new ReplicaFolder.Identity(id, members)));
+            CommitMark mark = new CommitMark(folderOf(group).commitMark());
+            openLater(create(group, new ReplicaFolder.Identity(id, members), () -> mark.begin(committed)));
         }
     }
 

@@ -26,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.DivisionInfo;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,7 @@ final class RatisReplica {
     private volatile @Nullable ReplicaTicker ticker;
 
     private final Set<String> hints = ConcurrentHashMap.newKeySet();
+    private volatile List<String> placed = List.of();
     private volatile long gateClosedNs = System.nanoTime();
     private volatile boolean waitsForRoom;
     private boolean closed;
@@ -513,7 +516,17 @@ final class RatisReplica {
 
     /** More nodes to ask for reports, in case all the members that this disk knows are gone. */
     Set<String> hints() {
-        return hints;
+        return Stream.concat(hints.stream(), placed.stream()).collect(Collectors.toSet());
+    }
+
+    void locate(List<String> nodes, boolean confirmed) {
+        placed = nodes;
+        gate.confirm(confirmed ? nodes : List.of());
+    }
+
+    boolean isPlacedElsewhere() {
+        List<String> nodes = placed;
+        return !nodes.isEmpty() && !nodes.contains(host.node());
     }
 
     void hint(List<String> nodes) {

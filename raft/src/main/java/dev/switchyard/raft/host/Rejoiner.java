@@ -1,10 +1,12 @@
 package dev.switchyard.raft.host;
 
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
@@ -68,10 +70,16 @@ final class Rejoiner {
                     .filter(member -> member.node().equals(context.node()))
                     .findFirst()
                     .orElseThrow();
-            host.rebuild(group, id, newest.members());
+            host.rebuild(group, id, newest.members(), committedBy(newest));
         } else if (newest.settledIndex() >= 0) {
             // If that report was stale, the group's leader will find the replica missing and ask again.
             wanted.remove(group);
         }
+    }
+
+    /** A replica may have lost its mark. Any entry then shows that the group has begun. */
+    private static Position committedBy(Report member) {
+        Position marked = Objects.requireNonNullElse(member.committed(), Position.START);
+        return marked.equals(Position.START) && !member.last().equals(Position.START) ? new Position(1, 0) : marked;
     }
 }

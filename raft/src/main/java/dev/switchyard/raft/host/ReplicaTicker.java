@@ -35,6 +35,9 @@ final class ReplicaTicker {
 
     private static final int QUICK_ROUNDS = 25;
     private static final int TICKS_BETWEEN_SLOW_ROUNDS = 5;
+    private static final String UNWITNESSED = "only one member has data, and the group may have moved on without it."
+            + " If the cluster runs on other nodes, start this one with --join. If two disks were lost, put one back,"
+            + " or run `switchyard declare-current` for this node, which can lose accepted events";
 
     private final Engine engine;
     private final RatisReplica replica;
@@ -76,6 +79,11 @@ final class ReplicaTicker {
             engine.applier().deliver();
         }
         replica.promises().review(replica.gate(), engine.term());
+        if (replica.gate().isUnwitnessed()) {
+            replica.troubles().begin(Troubles.Task.REJOIN, UNWITNESSED);
+        } else {
+            replica.troubles().end(Troubles.Task.REJOIN);
+        }
         boolean inTouch = replica.gate().isCaughtUp()
                 && engine.isMember()
                 && (leader || engine.inbound().hearsLeader());
@@ -94,7 +102,8 @@ final class ReplicaTicker {
         }
         if (inTouch) {
             ticksInDoubt = 0;
-            if (ticks % TICKS_BETWEEN_SLOW_ROUNDS == 0 && !replica.promises().knowsAll(engine.members())) {
+            if (ticks % TICKS_BETWEEN_SLOW_ROUNDS == 0
+                    && (replica.isPlacedElsewhere() || !replica.promises().knowsAll(engine.members()))) {
                 askPeers();
             }
             return;

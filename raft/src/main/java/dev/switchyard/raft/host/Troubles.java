@@ -17,6 +17,7 @@ final class Troubles {
 
     enum Task {
         OPEN("is closed"),
+        REJOIN("stays empty"),
         LOAD("cannot load its files"),
         READ("cannot read its log"),
         TRIM("cannot make a snapshot, so its log grows"),

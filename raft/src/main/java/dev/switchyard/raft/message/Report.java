@@ -55,6 +55,11 @@ public record Report(
         return appliedIndex == APPLIED_WHILE_CLOSED;
     }
 
+    /** Whether it comes from a replica that has neither voted nor followed since it was rebuilt. A founding one knows of no entry. */
+    public boolean fromRebuiltDisk() {
+        return term == 0 && last.equals(Position.START) && committed != null && !committed.equals(Position.START);
+    }
+
     public Exclusion exclusion() {
         return stance == null ? Exclusion.NONE : stance.exclusion;
     }

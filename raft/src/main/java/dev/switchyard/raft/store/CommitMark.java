@@ -1,6 +1,7 @@
 package dev.switchyard.raft.store;
 
 import dev.switchyard.protocol.DamageException;
+import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.message.Position;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,7 +13,7 @@ import java.util.zip.CRC32C;
 
 /**
  * An entry that a replica has known to be committed, in a file that no repair touches. It shows when all the logs of a
- * group have lost something. An old mark is still true, so the file is never synced.
+ * group have lost something. An old mark is still true, so a raise is not synced.
  */
 public final class CommitMark {
     private static final int FORMAT = 1;
@@ -51,6 +52,14 @@ public final class CommitMark {
             // In place: that needs no new room, and ext4 flushes a file that is truncated or renamed over.
             Files.write(file, encode(to), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
             committed = to;
+        }
+    }
+
+    /** For a replica that is being made, whose mark is all that tells it from a founding one. So this is synced. */
+    public synchronized void begin(Position at) throws IOException {
+        if (!at.equals(Position.START)) {
+            raise(at);
+            Disk.sync(file);
         }
     }
 

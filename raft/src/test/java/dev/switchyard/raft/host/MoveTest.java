@@ -9,6 +9,7 @@ import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.message.Peers;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
+import dev.switchyard.raft.store.LogFolder;
 import dev.switchyard.testing.disk.Fault;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -217,6 +218,38 @@ class MoveTest {
             hosts.append(1, 100);
             hosts.assertAllHeldBy(ABD);
             assertThat(hosts.replicaFolder("d").identity().id()).isEqualTo(id);
+        }
+    }
+
+    @Test
+    void aNewcomerThatDamageHasEmptiedAsksWhereItsGroupIsPlaced() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.start("d");
+            hosts.append(3, 100);
+            move(hosts, ABD);
+            hosts.stopAll();
+            new LogFolder(hosts.replicaFolder("d").segments()).dropEntries();
+            hosts.start("a");
+            hosts.start("d").locate(hosts.group, ABD, false);
+
+            await(
+                    "it has heard of its members",
+                    () -> hosts.status("d").waitingFor().equals(List.of("b")));
+        }
+    }
+
+    @Test
+    void aWipedNewcomerNotesThatItsPeersAskForIt() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.start("d");
+            hosts.append(3, 100);
+            move(hosts, ABD);
+            hosts.stopAll();
+            hosts.wipe("d");
+            hosts.start("a");
+            RatisHost wiped = hosts.start("d");
+
+            await("it is asked", () -> wiped.takeAskedFor().contains(hosts.group));
         }
     }
 

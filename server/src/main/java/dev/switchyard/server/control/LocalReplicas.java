@@ -111,21 +111,26 @@ final class LocalReplicas {
     }
 
     /**
-     * Asks for each replica that this node should hold and does not, and tells those at the gate where their groups are.
+     * Asks for each replica that this node should hold and does not, and tells the others where their groups are.
      *
      * @param accepted whether peers call this node at an address that the roster lacks. Their gates wait for its replicas.
+     * @param confirmed whether the roster is that of a leader which commits
      */
-    void rejoin(boolean accepted) {
+    void rejoin(boolean accepted, boolean confirmed) {
+        if (!copy.known().isDone()) {
+            return;
+        }
         Roster roster = copy.get().roster();
-        String self = config.self().name();
-        if (isSeated(roster) || (accepted && copy.known().isDone())) {
-            Map<GroupId, Replica> held = replicas();
+        ReplicaHost bound = Objects.requireNonNull(host);
+        replicas().keySet().forEach(group -> bound.locate(group, roster.placesOf(group), confirmed));
+        if (isSeated(roster) || accepted) {
+            // A move that was given up may have gone through, and only a leader could tell control so.
+            Set<GroupId> askedFor = bound.takeAskedFor();
             Births births = roster.births();
-            roster.groupsOn(self).stream()
-                    .filter(group -> births == null || !births.includes(group) || held.containsKey(group))
-                    .filter(group -> !held.containsKey(group)
-                            || !held.get(group).status().waitingFor().isEmpty())
-                    .forEach(group -> Objects.requireNonNull(host).rejoin(group, roster.nodesOf(group)));
+            roster.placement().keySet().stream()
+                    .filter(group -> roster.places(group, config.self().name()) || askedFor.contains(group))
+                    .filter(group -> !replicas().containsKey(group) && (births == null || !births.includes(group)))
+                    .forEach(group -> bound.rejoin(group, roster.placesOf(group)));
         }
     }
 

@@ -14,10 +14,12 @@ import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicaHost;
@@ -30,6 +32,7 @@ import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import dev.switchyard.transport.RpcHandler;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -69,6 +72,11 @@ class ControlPlaneTest {
     private final Map<String, Word> foundersSay = new ConcurrentHashMap<>();
     private final Semaphore founderQuestions = new Semaphore(0);
     private boolean crashWhileFounding;
+    private final BlockingQueue<Located> located = new LinkedBlockingQueue<>();
+    private Set<GroupId> askedFor = Set.of();
+    private Map<GroupId, Replica> held = Map.of();
+
+    private record Located(GroupId group, List<String> nodes, boolean confirmed) {}
 
     private static Word newDisk(long number) {
         return new Word(Standing.NEW, number, Set.of());
@@ -169,6 +177,45 @@ class ControlPlaneTest {
             assertThat(founded).isEmpty();
             assertThat(plane.authenticate("second").name()).isEqualTo("reader");
             assertThat(plane.timeline()).isEqualTo(state.timeline());
+        }
+    }
+
+    @Test
+    void anEmptyNodeAsksForAGroupThatIsOnItsWayToIt() throws Exception {
+        peersKnowControlElsewhere(Map.of(GroupId.CONTROL, List.of("n0", "n1", "n2")));
+        assertThat(firstOf(rejoined)).isEqualTo(GroupId.CONTROL);
+    }
+
+    @Test
+    void anEmptyNodeAsksForAGroupThatIsPlacedElsewhereOnlyIfItsMembersAskForIt() throws Exception {
+        peersKnowControlElsewhere(Map.of());
+        assertThat(firstOf(rejoined)).isNotEqualTo(GroupId.CONTROL);
+        askedFor = Set.of(GroupId.CONTROL);
+        assertThat(firstOf(rejoined)).isEqualTo(GroupId.CONTROL);
+    }
+
+    @Test
+    void aReplicaThatWaitsForNobodyIsToldWhereItsGroupIsButAPeersCopyConfirmsNothing() throws Exception {
+        peersKnowControlElsewhere(Map.of());
+        var status = new ReplicaStatus(GroupId.CONTROL, false, null, 0, -1, List.of(), List.of(), false, false);
+        held = Map.of(GroupId.CONTROL, (Replica) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Replica.class}, (proxy, method, arguments) -> status));
+        assertThat(firstOf(located)).isEqualTo(new Located(GroupId.CONTROL, List.of("n1", "n2", "n3"), false));
+    }
+
+    private void peersKnowControlElsewhere(Map<GroupId, List<String>> moves) {
+        ControlState state = ControlState.founding(charter("a"));
+        state.apply(new Change.Joined(FOUNDERS, 0));
+        Roster roster = state.roster().withMoves(moves, Map.of(GroupId.CONTROL, List.of("n1", "n2", "n3")));
+        peersKnow = new View(state.config(), roster, state.timeline());
+    }
+
+    /** What a node that starts first tells its host. */
+    private <T> T firstOf(BlockingQueue<T> calls) throws Exception {
+        calls.clear();
+        ControlPlane plane = start("a", true);
+        try (plane) {
+            return calls.poll(20, TimeUnit.SECONDS);
         }
     }
 
@@ -331,8 +378,18 @@ class ControlPlaneTest {
         }
 
         @Override
+        public void locate(GroupId group, List<String> nodes, boolean confirmed) {
+            located.add(new Located(group, nodes, confirmed));
+        }
+
+        @Override
+        public Set<GroupId> takeAskedFor() {
+            return askedFor;
+        }
+
+        @Override
         public Map<GroupId, Replica> replicas() {
-            return Map.of();
+            return held;
         }
 
         @Override

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,13 @@ public record Roster(
     /** Where a group will be once any move has ended. */
     public List<String> goalOf(GroupId group) {
         return moves.getOrDefault(group, nodesOf(group));
+    }
+
+    /** The nodes that a group is on, or on its way to. */
+    public List<String> placesOf(GroupId group) {
+        return Stream.concat(nodesOf(group).stream(), goalOf(group).stream())
+                .distinct()
+                .toList();
     }
 
     /** Whether a group is on that node, or on its way there. */

@@ -478,7 +478,8 @@ public record StatusReport(
                 .map(heard -> heard.beat().member().name())
                 .toList()
                 .containsAll(awaited)) {
-            return "This should end within seconds. If it does not, check that %s can reach %s".formatted(node, peers);
+            return "This should end within seconds. If it does not, see the warnings, or check that %s can reach %s"
+                    .formatted(node, peers);
         }
         return "Start or reconnect %2$s. Only if %2$s is gone for good, and %1$s's disk was never wiped or restored, run: switchyard declare-current %1$s (with an old disk, that can lose accepted events)"
                 .formatted(node, peers);
