@@ -228,7 +228,7 @@ public final class Promises {
     public synchronized boolean weighExclusion(List<Report> reports, Report own, Gate gate) {
         reports.forEach(this::learnFrom);
         reports.stream()
-                .filter(this::isLatest)
+                .filter(peer -> isLatest(peer) && !peer.fromHungDisk())
                 .forEach(peer -> voteOut.attendance().hear(Objects.requireNonNull(peer.replica())));
         long latest = reports.stream().mapToLong(this::knownTo).max().orElse(0);
         if (gate.isOpen() && latest > incarnation) {

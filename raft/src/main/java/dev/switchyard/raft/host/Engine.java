@@ -274,17 +274,19 @@ final class Engine implements AutoCloseable {
         Position last = last();
         RaftConfiguration configuration = division.getRaftConf();
         boolean settled = configuration.getPreviousPeers().isEmpty() && configuration.getLogEntryIndex() <= committed;
+        boolean hung = replica.writes().isHung();
         return new Report(
                 replica.id(),
                 term(),
                 last,
                 membersOf(configuration).ids,
                 settled ? configuration.getLogEntryIndex() : RaftLog.INVALID_LOG_INDEX,
-                division.getInfo().getLastAppliedIndex(),
-                !loading.isPrepared(),
+                hung ? Report.APPLIED_WHILE_HUNG : division.getInfo().getLastAppliedIndex(),
+                hung || !loading.isPrepared(),
                 replica.host().loaders().isBusy(),
                 replica.host().led().get(),
                 inbound.hasGivenUpLeader()
+                        && !hung
                         && !division.getInfo().isLeader()
                         && replica.gate().isOpen(),
                 replica.promises().incarnation(),
@@ -335,7 +337,12 @@ final class Engine implements AutoCloseable {
     private List<LogEntryProto> readUncached(long from, long to, int maxBytes) throws IOException {
         Position first = requirePosition(from);
         try {
-            List<LogEntryProto> read = stored.read(first, Math.min(to, log.getFlushIndex()), maxBytes);
+            long last = Math.min(to, log.getFlushIndex());
+            List<LogEntryProto> read = stored.read(first, last, maxBytes);
+            // To a reader, damage in the open file looks like its end.
+            if (read.isEmpty() && from <= last && first.equals(log.positionOf(from))) {
+                throw new DamageException("no file of the log has a sound entry " + from);
+            }
             replica.troubles().end(Troubles.Task.READ);
             return read;
         } catch (IOException e) {

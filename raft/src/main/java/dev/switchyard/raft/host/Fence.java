@@ -66,6 +66,11 @@ final class Fence {
     }
 
     CompletableFuture<Bytes> serve(ReplicaId from, Call call, Function<Inbound, CompletableFuture<Bytes>> handler) {
+        if (replica.writes().isHung()) {
+            // Its leader then calls the roll, and no thread piles up behind the write.
+            throw new RpcException(
+                    Kind.UNREACHABLE, "the disk of " + replica.host().node() + " hangs");
+        }
         long own = promises.actingAs();
         if (isOutdatedBy(call.calleeAtLeast())) {
             throw replaced(replica.id());
@@ -108,7 +113,8 @@ final class Fence {
         } else if (incarnation > promises.peers().of(asker)) {
             noteUnlessHeld(asker, incarnation);
         }
-        return promises.peers().all().equals(stored)
+        // As with a full disk, its peers must not wait at their gates for one that hangs.
+        return promises.peers().all().equals(stored) || replica.writes().isHung()
                 ? CompletableFuture.completedFuture(null)
                 : replica.host().runInBackground(this::store);
     }
@@ -164,7 +170,7 @@ final class Fence {
             return;
         }
         try {
-            folder.storeIncarnations(known);
+            replica.writes().during(() -> folder.storeIncarnations(known));
             stored = known;
             storeFails = false;
         } catch (IOException e) {

@@ -3,29 +3,43 @@ package dev.switchyard.raft.host;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Json;
-import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.message.AppendRequest;
 import dev.switchyard.raft.message.Peers;
+import dev.switchyard.raft.message.Stretch;
 import dev.switchyard.raft.store.LogArchive;
 import dev.switchyard.raft.store.LogFile;
-import dev.switchyard.raft.store.SegmentReader;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
-/** Reads committed entries from one peer's log. It blocks. */
+/** Reads entries from one peer. It blocks. */
 record PeerEntries(RatisReplica replica, String node) {
-    /** At least one entry, in order from {@code from}, and none past {@code to}. */
+    /** At least one committed entry, in order from {@code from}, and none past {@code to}. */
     List<LogEntryProto> read(long from, long to) throws IOException {
-        var request = new Peers.EntriesRead(replica.group(), from, to);
-        Bytes reply = replica.host()
+        return entriesOf(call(Peers.READ_ENTRIES, new Peers.EntriesRead(replica.group(), from, to)), from);
+    }
+
+    /** See {@code LogRemains.stretches}. */
+    List<Stretch> remains(long from) {
+        Bytes reply = call(Peers.REMAINS, new Peers.RemainsRead(replica.group(), null, from, Long.MAX_VALUE));
+        return Json.decode(reply, Peers.Remains.class).stretches();
+    }
+
+    /** See {@code LogRemains.read}. */
+    List<LogEntryProto> readRemains(long term, long from, long to) throws IOException {
+        return entriesOf(call(Peers.REMAINS, new Peers.RemainsRead(replica.group(), term, from, to)), from);
+    }
+
+    private Bytes call(int method, Object request) {
+        return replica.host()
                 .peers()
-                .call(node, Peers.READ_ENTRIES, Peers.PATIENT, Json.encode(request))
+                .call(node, method, Peers.PATIENT, Json.encode(request))
                 .join();
+    }
+
+    private static List<LogEntryProto> entriesOf(Bytes reply, long from) throws IOException {
         List<LogEntryProto> entries = AppendRequest.decodeEntries(new Decoder(reply));
         long next = from;
         for (LogEntryProto entry : entries) {
@@ -44,15 +58,7 @@ record PeerEntries(RatisReplica replica, String node) {
             long term = entries.get(0).getTerm();
             entries =
                     entries.stream().takeWhile(entry -> entry.getTerm() == term).toList();
-            Path path = folder.resolve("entries-" + next);
-            try (OutputStream output = Files.newOutputStream(path)) {
-                output.write(SegmentReader.header());
-                for (LogEntryProto entry : entries) {
-                    output.write(SegmentReader.framed(entry));
-                }
-            }
-            Disk.sync(path);
-            files.add(new LogArchive.Filed(new LogFile(path, next, next + entries.size() - 1), term));
+            files.add(new LogArchive.Filed(LogFile.write(folder.resolve("entries-" + next), entries), term));
             next += entries.size();
         }
         return files;

@@ -8,8 +8,10 @@ import dev.switchyard.protocol.Json;
 import dev.switchyard.raft.message.AppendReply;
 import dev.switchyard.raft.message.AppendRequest;
 import dev.switchyard.raft.message.Peers;
+import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Wire;
+import dev.switchyard.raft.store.LogRemains;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import dev.switchyard.transport.RpcRegistry;
@@ -84,6 +86,8 @@ record PeerService(HostContext context, RatisHost host) {
         port.register(
                 Peers.READ_ENTRIES,
                 body -> context.inBackground(() -> read(Json.decode(body, Peers.EntriesRead.class))));
+        port.register(
+                Peers.REMAINS, body -> context.inBackground(() -> remains(Json.decode(body, Peers.RemainsRead.class))));
         port.register(Peers.MOVE, body -> context.inBackground(() -> finishMove(Json.decode(body, Peers.Move.class))));
     }
 
@@ -140,7 +144,18 @@ record PeerService(HostContext context, RatisHost host) {
         if (request.from() > last) {
             throw new RpcException(Kind.FAILED, context.node() + " has not applied entry " + request.from());
         }
-        List<LogEntryProto> entries = engine.entries(request.from(), last, READ_BYTES);
+        return encode(engine.entries(request.from(), last, READ_BYTES));
+    }
+
+    private Bytes remains(Peers.RemainsRead request) throws IOException {
+        LogRemains remains = replica(request.group()).remains();
+        Long term = request.term();
+        return term == null
+                ? Json.encode(new Peers.Remains(remains.stretches(request.from())))
+                : encode(remains.read(new Position(term, request.from()), request.to(), READ_BYTES));
+    }
+
+    private static Bytes encode(List<LogEntryProto> entries) {
         Encoder reply = new Encoder();
         for (Bytes part : AppendRequest.encodeEntries(new Encoder(), entries)) {
             reply.putRaw(part);

@@ -169,6 +169,7 @@ public final class RatisHost implements ReplicaHost {
             if (keeper != null) {
                 budgetBytes -= keeper.check(budgetBytes);
                 budgetBytes -= replica.scrub().check(budgetBytes);
+                budgetBytes -= replica.scrubLog(budgetBytes);
                 keeper.mend();
             }
         }

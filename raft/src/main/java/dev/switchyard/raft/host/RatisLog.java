@@ -7,6 +7,7 @@ import dev.switchyard.raft.store.LogFolder;
 import dev.switchyard.raft.store.LogIndex;
 import dev.switchyard.raft.store.LogWriter;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +48,9 @@ final class RatisLog extends RaftLogBase {
     /** Ratis makes one change at a time. */
     private long unreleasedBytes;
 
+    private final Object voting = new Object();
+    private boolean ended;
+
     private volatile long syncedIndex;
     private volatile long commitIndex;
     private volatile @Nullable Throwable writeFailure;
@@ -62,7 +66,11 @@ final class RatisLog extends RaftLogBase {
                 RatisSettings.heapBytesForOneLog(replica.host().config().expectedReplicas());
         cache = new EntryCache(heapBytes);
         writer = new LogWriter(
-                "raft-log-" + replica.group(), folder, Math.min(LogFile.MAX_SEGMENT_BYTES, heapBytes / 2), failure -> {
+                "raft-log-" + replica.group(),
+                folder,
+                Math.min(LogFile.MAX_SEGMENT_BYTES, heapBytes / 2),
+                replica.writes(),
+                failure -> {
                     writeFailure = failure;
                     replica.failRun("The log of " + replica.group() + " cannot be written", failure);
                 });
@@ -291,8 +299,18 @@ final class RatisLog extends RaftLogBase {
 
     @Override
     public void persistMetadata(RaftStorageMetadata termAndVote) throws IOException {
+        synchronized (voting) {
+            // Ratis does not wait for its elections when it closes, and the folder may be the next run's, or gone.
+            if (ended) {
+                throw new ClosedChannelException();
+            }
+            storeVote(termAndVote.getTerm(), Objects.toString(termAndVote.getVotedFor(), ""));
+        }
+    }
+
+    private void storeVote(long term, String votedFor) throws IOException {
         try {
-            engine.replica().folder().storeVote(termAndVote.getTerm(), Objects.toString(termAndVote.getVotedFor(), ""));
+            engine.replica().writes().during(() -> engine.replica().folder().storeVote(term, votedFor));
         } catch (IOException e) {
             // Ratis would stay a candidate that never stands again, with a term that its disk lacks.
             engine.replica().reopen(engine, "its vote cannot be stored: " + e, () -> {});
@@ -323,6 +341,9 @@ final class RatisLog extends RaftLogBase {
 
     @Override
     public void close() throws IOException {
+        synchronized (voting) {
+            ended = true;
+        }
         super.close();
         writer.close();
     }

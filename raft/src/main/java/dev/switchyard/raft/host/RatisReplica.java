@@ -12,8 +12,10 @@ import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
 import dev.switchyard.raft.store.CommitMark;
 import dev.switchyard.raft.store.LogEnd;
+import dev.switchyard.raft.store.LogRemains;
 import dev.switchyard.raft.store.ReplicaFolder;
 import dev.switchyard.raft.store.Snapshots;
+import dev.switchyard.raft.store.WriteWatch;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import java.io.IOException;
@@ -41,6 +43,9 @@ import org.slf4j.LoggerFactory;
 final class RatisReplica {
     private static final Logger LOG = LoggerFactory.getLogger(RatisReplica.class);
     private static final long FIRST_PATIENCE_NS = TimeUnit.SECONDS.toNanos(5);
+    private static final String HUNG =
+            "a write has not ended for over %d s. If the disk does not come back, drain the node"
+                    .formatted(WriteWatch.HUNG_AFTER_MS / 1000);
 
     private final HostContext host;
     private final ReplicaFolder folder;
@@ -55,8 +60,11 @@ final class RatisReplica {
     private final Custodian custodian;
     private final Restorer restorer;
     private final SnapshotScrub scrub;
+    private final LogScrub logScrub = new LogScrub(System::nanoTime);
     private final Salvage salvage;
     private final SnapshotKeeper keeper = new SnapshotKeeper(this);
+    private final Refiller refiller = new Refiller(this);
+    private final WriteWatch writes = new WriteWatch();
     private final Replica handle = new ReplicaHandle(this);
     private final MachineDriver driver = new MachineDriver(this);
     private final SnapshotFetcher fetcher = new SnapshotFetcher(this, driver);
@@ -202,6 +210,8 @@ final class RatisReplica {
     void tick() {
         ReplicaTicker ticking = ticker;
         Engine running = engine;
+        writes.tick(RatisSettings.TICK_MS);
+        troubles.noteWhile(writes.isHung(), Troubles.Task.HUNG, HUNG);
         ledTicks = leadingTerm() == 0 ? 0 : ledTicks + 1;
         if (!gate.isOpen()) {
             gateClosedNs = System.nanoTime();
@@ -454,6 +464,18 @@ final class RatisReplica {
         return fetcher;
     }
 
+    Refiller refiller() {
+        return refiller;
+    }
+
+    LogRemains remains() {
+        return new LogRemains(folder, snapshots.last());
+    }
+
+    WriteWatch writes() {
+        return writes;
+    }
+
     Restorer restorer() {
         return restorer;
     }
@@ -464,6 +486,12 @@ final class RatisReplica {
 
     SnapshotScrub scrub() {
         return scrub;
+    }
+
+    /** Returns how many bytes it has read. */
+    long scrubLog(long budgetBytes) {
+        Engine running = engine;
+        return running == null ? 0 : logScrub.check(running, budgetBytes);
     }
 
     Custodian custodian() {

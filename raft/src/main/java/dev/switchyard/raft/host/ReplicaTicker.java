@@ -35,6 +35,9 @@ final class ReplicaTicker {
 
     private static final int QUICK_ROUNDS = 25;
     private static final int TICKS_BETWEEN_SLOW_ROUNDS = 5;
+    /** Longer than an election takes, since a leader fills a log without closing it. */
+    private static final int TICKS_BETWEEN_REFILLS = 5_000 / RatisSettings.TICK_MS;
+
     private static final String UNWITNESSED = "only one member has data, and the group may have moved on without it."
             + " If the cluster runs on other nodes, start this one with --join. If two disks were lost, put one back,"
             + " or run `switchyard declare-current` for this node, which can lose accepted events";
@@ -47,6 +50,7 @@ final class ReplicaTicker {
     private final Deque<Long> recentCommits = new ArrayDeque<>();
     private final AtomicBoolean asking = new AtomicBoolean();
     private volatile List<String> newestNodes = List.of();
+    private volatile List<String> answering = List.of();
     private volatile boolean inStep;
 
     private volatile boolean holdsLog;
@@ -79,11 +83,7 @@ final class ReplicaTicker {
             engine.applier().deliver();
         }
         replica.promises().review(replica.gate(), engine.term());
-        if (replica.gate().isUnwitnessed()) {
-            replica.troubles().begin(Troubles.Task.REJOIN, UNWITNESSED);
-        } else {
-            replica.troubles().end(Troubles.Task.REJOIN);
-        }
+        replica.troubles().noteWhile(replica.gate().isUnwitnessed(), Troubles.Task.REJOIN, UNWITNESSED);
         boolean inTouch = replica.gate().isCaughtUp()
                 && engine.isMember()
                 && (leader || engine.inbound().hearsLeader());
@@ -111,6 +111,11 @@ final class ReplicaTicker {
         recentCommits.clear();
         if (ticksInDoubt++ < QUICK_ROUNDS || ticksInDoubt % TICKS_BETWEEN_SLOW_ROUNDS == 0) {
             askPeers();
+        }
+        if (ticksInDoubt % TICKS_BETWEEN_REFILLS == 0
+                && !leader
+                && !engine.inbound().hearsLeader()) {
+            replica.refiller().begin(engine, answering);
         }
     }
 
@@ -236,6 +241,8 @@ final class ReplicaTicker {
         if (!replica.runs(engine)) {
             return; // The gate may have closed since, and this one would vouch for the next incarnation.
         }
+        answering = ReplicaId.nodesOf(
+                answers.stream().map(Report::replica).filter(Objects::nonNull).toList());
         List<Report> reports = new ArrayList<>(answers);
         Report own = engine.report();
         reports.add(own);

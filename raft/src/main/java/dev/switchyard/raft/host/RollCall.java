@@ -63,7 +63,10 @@ final class RollCall {
         boolean joinsIn = ticksLeftToJoinIn.updateAndGet(left -> Math.max(0, left - 1)) > 0;
         boolean asking = replica.gate().isOpen() && (calling || joinsIn);
         // Its partner would pledge, and could not take that back until this disk had room for the answer.
-        voteOut.attendance().tick(asking && !replica.host().headroom().isFull());
+        voteOut.attendance()
+                .tick(asking
+                        && !replica.host().headroom().isFull()
+                        && !replica.writes().isHung());
         boolean underWay = exclusion.binds()
                 ? exclusion.stage() != Exclusion.Stage.AGREED
                 : asking && engine.report().missed().size() == 1;
@@ -167,7 +170,7 @@ final class RollCall {
             return;
         }
         try {
-            file.write(due);
+            replica.writes().during(() -> file.write(due));
             storeFails = false;
             replica.troubles().end(Troubles.Task.VOTE_OUT);
         } catch (IOException e) {

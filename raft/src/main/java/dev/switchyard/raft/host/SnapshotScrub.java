@@ -16,8 +16,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SnapshotScrub {
     private static final Logger LOG = LoggerFactory.getLogger(SnapshotScrub.class);
-    private static final long EVERY_NS = TimeUnit.DAYS.toNanos(1);
-    private static final long FIRST_AFTER_NS = TimeUnit.HOURS.toNanos(1);
+    static final long EVERY_NS = TimeUnit.DAYS.toNanos(1);
+    static final long FIRST_AFTER_NS = TimeUnit.HOURS.toNanos(1);
 
     private final Snapshots snapshots;
     private final LongSupplier nanoTime;

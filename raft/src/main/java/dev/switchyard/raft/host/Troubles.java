@@ -20,6 +20,9 @@ final class Troubles {
         REJOIN("stays empty"),
         LOAD("cannot load its files"),
         READ("cannot read its log"),
+        REFILL("cannot piece its log together"),
+        MEND("has a damaged log"),
+        HUNG("has a disk that hangs"),
         TRIM("cannot make a snapshot, so its log grows"),
         COPY("cannot copy a peer's snapshot"),
         VOTE_OUT("cannot store which member is voted out"),
@@ -63,9 +66,17 @@ final class Troubles {
         }
     }
 
+    void noteWhile(boolean fails, Task task, String cause) {
+        if (fails) {
+            begin(task, cause);
+        } else {
+            end(task);
+        }
+    }
+
     /** For a replica that has become current, which these would have prevented. */
     void endCatchingUp() {
-        failing.keySet().removeAll(Set.of(Task.LOAD, Task.COPY));
+        failing.keySet().removeAll(Set.of(Task.LOAD, Task.COPY, Task.REFILL));
     }
 
     List<String> all() {

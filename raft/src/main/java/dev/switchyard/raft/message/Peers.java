@@ -27,6 +27,7 @@ public record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
     public static final int PING = 12;
     public static final int SOUND_SNAPSHOT = 13;
     public static final int ANY_SNAPSHOT = 14;
+    public static final int REMAINS = 15;
 
     // These carry incarnations. Their earlier forms had 1, 2, 3 and 11, which stay unused.
     public static final int APPEND = 16;
@@ -74,6 +75,11 @@ public record Peers(Rpc rpc, Function<String, @Nullable String> addresses) {
     public record SnapshotRead(GroupId group, long index, String file, long offset) {}
 
     public record EntriesRead(GroupId group, long from, long to) {}
+
+    /** @param term whose entries are wanted; null for a list of what is left from that index on */
+    public record RemainsRead(GroupId group, @Nullable Long term, long from, long to) {}
+
+    public record Remains(List<Stretch> stretches) {}
 
     public record Move(GroupId group, List<String> nodes) {}
 

@@ -38,6 +38,7 @@ public record Report(
         boolean remembers,
         @Nullable Stance stance) {
     public static final long APPLIED_WHILE_CLOSED = -2;
+    public static final long APPLIED_WHILE_HUNG = -3;
     /**
      * Its part in voting a member out.
      *
@@ -58,6 +59,11 @@ public record Report(
     /** Whether it comes from a replica that has neither voted nor followed since it was rebuilt. A founding one knows of no entry. */
     public boolean fromRebuiltDisk() {
         return term == 0 && last.equals(Position.START) && committed != null && !committed.equals(Position.START);
+    }
+
+    /** Whether it comes from a replica that can answer a gate, but is of no other use to its group. */
+    public boolean fromHungDisk() {
+        return appliedIndex == APPLIED_WHILE_HUNG;
     }
 
     public Exclusion exclusion() {

@@ -2,6 +2,7 @@ package dev.switchyard.raft.store;
 
 import static dev.switchyard.raft.store.DirectFiles.BLOCK_BYTES;
 
+import dev.switchyard.protocol.DamageException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.PooledByteBufAllocator;
 import java.io.IOException;
@@ -34,7 +35,10 @@ final class DirectInput extends InputStream {
         return position;
     }
 
-    /** Forward only. */
+    long size() throws IOException {
+        return file.size();
+    }
+
     void seek(long to) {
         position = to;
         if (to > windowStart + window.limit() + FIRST_READ_BYTES) {
@@ -61,14 +65,28 @@ final class DirectInput extends InputStream {
 
     /** Whether the window now has the byte at the position. */
     private boolean fill(int wanted) throws IOException {
-        if (position >= windowStart + window.limit()) {
+        if (position < windowStart || position >= windowStart + window.limit()) {
             windowStart = position - position % BLOCK_BYTES;
             int bytes = Math.min(MOST_READ_BYTES, readBytes + wanted - wanted % BLOCK_BYTES);
-            file.read(window.clear().limit(bytes), windowStart);
+            readWindow(bytes);
             window.flip();
             readBytes = Math.min(MOST_READ_BYTES, 2 * bytes);
         }
         return position < windowStart + window.limit();
+    }
+
+    /** A block that cannot be read counts as zeros, so that it costs only the entries whose checksums cover it. */
+    private void readWindow(int bytes) throws IOException {
+        try {
+            file.read(window.clear().limit(bytes), windowStart);
+        } catch (IOException e) {
+            DamageException.require(e);
+            if (bytes > BLOCK_BYTES) {
+                readWindow(BLOCK_BYTES);
+            } else {
+                window.clear().put(new byte[BLOCK_BYTES]);
+            }
+        }
     }
 
     @Override

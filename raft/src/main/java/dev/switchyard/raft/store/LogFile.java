@@ -1,13 +1,17 @@
 package dev.switchyard.raft.store;
 
 import dev.switchyard.protocol.DamageException;
+import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.message.Position;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
 /** One file of a log, with the indexes that its name promises. */
@@ -22,7 +26,32 @@ public record LogFile(Path path, long first, long last) {
         return first <= index && index <= last;
     }
 
-    /** About that many bytes of entries, and at least one unless the open file ends first. */
+    /** Makes a closed file, which is synced. */
+    public static LogFile write(Path path, List<LogEntryProto> entries) throws IOException {
+        try (OutputStream output = Files.newOutputStream(path)) {
+            output.write(SegmentReader.header());
+            for (LogEntryProto entry : entries) {
+                output.write(SegmentReader.framed(entry));
+            }
+        }
+        Disk.sync(path);
+        return new LogFile(
+                path, entries.get(0).getIndex(), entries.get(entries.size() - 1).getIndex());
+    }
+
+    /** Shows each sound entry, also those behind damage, until the visitor returns false. */
+    public void visitSound(Predicate<LogEntryProto> visitor) throws IOException {
+        try (SegmentReader reader = new SegmentReader(path)) {
+            LogEntryProto entry = reader.nextSound(first);
+            while (entry != null && holds(entry.getIndex()) && visitor.test(entry)) {
+                entry = reader.nextSound(entry.getIndex() + 1);
+            }
+        } catch (IOException e) {
+            DamageException.require(e);
+        }
+    }
+
+    /** About that many bytes of entries, up to any damage, and at least one unless the open file ends first. */
     public List<LogEntryProto> read(Position from, long to, int maxBytes, ReadOffsets offsets) throws IOException {
         List<LogEntryProto> entries = new ArrayList<>();
         try (SegmentReader reader = new SegmentReader(path)) {
@@ -37,7 +66,7 @@ public record LogFile(Path path, long first, long last) {
                     index <= Math.min(to, last) && (entries.isEmpty() || bytes < maxBytes);
                     index++) {
                 LogEntryProto entry = reader.next();
-                if (entry == null && last == OPEN) {
+                if (entry == null && (last == OPEN || !entries.isEmpty())) {
                     break;
                 }
                 if (entry == null || entry.getIndex() != index) {
@@ -56,6 +85,13 @@ public record LogFile(Path path, long first, long last) {
 
     /** The part before the first damage, which ends before index {@code next}. */
     public record Intact(long next, long bytes) {}
+
+    boolean hasSoundEntryAfter(Intact part) throws IOException {
+        try (SegmentReader reader = new SegmentReader(path)) {
+            reader.seek(Math.max(part.bytes, reader.goodBytes()));
+            return reader.nextSound(part.next) != null;
+        }
+    }
 
     public Intact check() throws IOException {
         return check(entry -> {});

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -71,12 +72,15 @@ public record LogFolder(Path path) {
     private static boolean mayHoldMore(LogFile segment, LogFile.Intact kept) throws IOException {
         return segment.last() == LogFile.OPEN
                 ? Files.size(segment.path()) - kept.bytes() > DirectFiles.BLOCK_BYTES
+                        || segment.hasSoundEntryAfter(kept)
                 : kept.next() <= segment.last();
     }
 
     /** Sets the file aside, and leaves a copy of its intact part in its place. */
     private void keepWhole(LogFile segment, LogFile.Intact kept, SetAside aside) throws IOException {
-        if (segment.last() == LogFile.OPEN && path.toFile().getUsableSpace() < 2L * LogFile.MAX_SEGMENT_BYTES) {
+        if (segment.last() == LogFile.OPEN
+                && path.toFile().getUsableSpace() < 2L * LogFile.MAX_SEGMENT_BYTES
+                && !segment.hasSoundEntryAfter(kept)) {
             return; // A full disk tears the last write, and must not keep the replica from starting.
         }
         Path draft = path.resolve("draft");
@@ -121,6 +125,13 @@ public record LogFolder(Path path) {
         }
     }
 
+    /** Moves in closed files that go on from its last entry, oldest first, so that a crash leaves no gap. */
+    public void extend(List<LogFile> files) throws IOException {
+        for (LogFile file : files) {
+            Disk.rename(file.path(), path.resolve(closedName(file.first(), file.last())));
+        }
+    }
+
     static String openName(long first) {
         return "log_inprogress_" + first;
     }
@@ -141,10 +152,15 @@ public record LogFolder(Path path) {
     }
 
     public List<LogFile> segments() throws IOException {
+        return filesIn(path, Matcher::matches);
+    }
+
+    /** @param named whether a match of a file's name against that of a recent file will do */
+    static List<LogFile> filesIn(Path folder, Predicate<Matcher> named) throws IOException {
         List<LogFile> segments = new ArrayList<>();
-        for (Path file : Disk.list(path)) {
+        for (Path file : Disk.list(folder)) {
             Matcher name = SEGMENT.matcher(file.getFileName().toString());
-            if (name.matches()) {
+            if (named.test(name)) {
                 segments.add(
                         name.group(1) != null
                                 ? new LogFile(file, Long.parseLong(name.group(1)), LogFile.OPEN)

@@ -21,6 +21,7 @@ public final class LogWriter implements AutoCloseable {
 
     private final LogFolder folder;
     private final SegmentWriter segments;
+    private final WriteWatch watch;
     private final Consumer<Throwable> onFailure;
     private final BlockingQueue<Change> queue = new LinkedBlockingQueue<>();
     private final CompletableFuture<Void> ended = new CompletableFuture<>();
@@ -29,7 +30,9 @@ public final class LogWriter implements AutoCloseable {
     private boolean closing;
 
     /** @param onFailure told once, after which nothing becomes durable */
-    public LogWriter(String name, LogFolder folder, long segmentBytes, Consumer<Throwable> onFailure) {
+    public LogWriter(
+            String name, LogFolder folder, long segmentBytes, WriteWatch watch, Consumer<Throwable> onFailure) {
+        this.watch = watch;
         this.folder = folder;
         this.onFailure = onFailure;
         segments = new SegmentWriter(folder.path(), segmentBytes);
@@ -67,7 +70,8 @@ public final class LogWriter implements AutoCloseable {
     private void run() {
         try (segments) {
             while (!closing) {
-                writeRound();
+                round.add(queue.take());
+                watch.during(this::writeRound);
             }
         } catch (Throwable failure) {
             onFailure.accept(failure);
@@ -84,8 +88,7 @@ public final class LogWriter implements AutoCloseable {
         }
     }
 
-    private void writeRound() throws IOException, InterruptedException {
-        round.add(queue.take());
+    private void writeRound() throws IOException {
         queue.drainTo(round);
         for (Change change : round) {
             change.step.run();

@@ -81,7 +81,12 @@ public record ReplicaFolder(Path path, GroupId group) {
     /** Leaves a replica that has to be filled again, behind the gate. */
     public void deleteEntries() throws IOException {
         for (Path folder : List.of(
-                storage(), snapshots(), archive(), bookmarks(), setAside().folder())) {
+                storage(),
+                snapshots(),
+                archive(),
+                bookmarks(),
+                refill(),
+                setAside().folder())) {
             Disk.discard(folder);
         }
     }
@@ -93,6 +98,11 @@ public record ReplicaFolder(Path path, GroupId group) {
 
     public SetAside setAside() {
         return new SetAside(path.resolve("set-aside"));
+    }
+
+    /** Holds entries that are on their way back into the log. */
+    public Path refill() {
+        return path.resolve("refill");
     }
 
     public Path commitMark() {

@@ -24,10 +24,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentReader implements AutoCloseable {
     private static final byte[] HEADER = "RaftLog1".getBytes(UTF_8);
+    private static final int TERM_TAG = LogEntryProto.TERM_FIELD_NUMBER << 3;
+    private static final int INDEX_TAG = LogEntryProto.INDEX_FIELD_NUMBER << 3;
+    private static final int TERM_AND_INDEX_BYTES = 21;
 
     private final DirectInput file;
     private final DataInputStream input;
-    private final boolean headed;
+    private boolean headed;
     private long goodBytes;
     private byte[] lent = new byte[0];
 
@@ -98,6 +101,41 @@ public final class SegmentReader implements AutoCloseable {
         }
     }
 
+    /**
+     * The next entry that is sound, even behind damage; null if there is none.
+     *
+     * @param index that of the entry which should come next
+     */
+    @Nullable
+    LogEntryProto nextSound(long index) throws IOException {
+        long from = goodBytes;
+        headed = true;
+        file.seek(from);
+        LogEntryProto entry = next();
+        for (long offset = from + 1, size = entry == null ? file.size() : 0; entry == null && offset < size; offset++) {
+            file.seek(offset);
+            long claimed = claimedIndex();
+            if (claimed > index && claimed - index <= offset - from) {
+                file.seek(offset);
+                entry = next();
+            }
+        }
+        return entry;
+    }
+
+    /** -1 unless the next bytes begin as an entry does. That spares summing megabytes at each offset. */
+    private long claimedIndex() throws IOException {
+        try {
+            if (nextLength() == 0 || input.read() != TERM_TAG) {
+                return -1;
+            }
+            CodedInputStream fields = CodedInputStream.newInstance(input.readNBytes(TERM_AND_INDEX_BYTES));
+            return fields.readUInt64() > 0 && fields.readTag() == INDEX_TAG ? fields.readUInt64() : -1;
+        } catch (EOFException | InvalidProtocolBufferException noEntry) {
+            return -1;
+        }
+    }
+
     /** Passes over entries unchecked. Damage among them shows in what {@link #next} returns. */
     public void skip(long entries) throws IOException {
         try {
@@ -112,6 +150,7 @@ public final class SegmentReader implements AutoCloseable {
 
     /** @param offset where an entry begins */
     void seek(long offset) {
+        goodBytes = offset;
         file.seek(offset);
     }
 

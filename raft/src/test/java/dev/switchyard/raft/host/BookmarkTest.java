@@ -10,6 +10,7 @@ import dev.switchyard.raft.store.ReplicaFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -136,6 +137,33 @@ class BookmarkTest {
             hosts.assertAllHeldBy(ABC);
             assertWholeLogIsReadable(hosts);
         }
+    }
+
+    @Test
+    void oneArchivedFileThatIsDamagedEverywhereIsMendedEntryByEntry() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            fill(hosts);
+            hosts.stopAll();
+            for (String name : ABC) {
+                Path file = largestArchived(hosts, name);
+                Files.copy(file, root.resolve(name + ".intact"));
+                RefillTest.zeroStartOfEntry(file, ABC.indexOf(name));
+            }
+            for (String name : ABC) {
+                hosts.start(name);
+            }
+
+            for (String name : ABC) {
+                Path file = largestArchived(hosts, name);
+                await(name + " has mended " + file, () -> isSame(file, root.resolve(name + ".intact")));
+            }
+        }
+    }
+
+    private static Path largestArchived(Hosts hosts, String name) throws IOException {
+        return Collections.max(
+                archived(hosts, name),
+                Comparator.comparingLong(file -> file.toFile().length()));
     }
 
     private static boolean isSame(Path one, Path other) {

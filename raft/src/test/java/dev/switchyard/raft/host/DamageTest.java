@@ -121,7 +121,14 @@ class DamageTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"FLIPPED_BIT_IN_AN_OLD_FILE", "FLIPPED_BIT_IN_THE_SNAPSHOT"})
+    @EnumSource(
+            names = {
+                "FLIPPED_BIT_IN_AN_OLD_FILE",
+                "FLIPPED_BIT_IN_THE_OPEN_FILE",
+                "OPEN_FILE_CUT_SHORT",
+                "MISSING_FILE",
+                "FLIPPED_BIT_IN_THE_SNAPSHOT"
+            })
     void runningLeaderThatFindsItsFilesDamagedPassesNothingBadOn(Damage damage) throws IOException {
         try (Hosts hosts = new Hosts(root).found()) {
             fill(hosts);

@@ -3,6 +3,7 @@ package dev.switchyard.raft.host;
 import static dev.switchyard.raft.host.Hosts.ABC;
 import static dev.switchyard.raft.host.Hosts.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.testing.disk.Fault;
 import java.io.IOException;
@@ -12,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.server.storage.RaftStorageMetadata;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,6 +112,17 @@ class FullDiskTest {
         followers.forEach(name -> hosts.disk(name).mend());
         hosts.append(1, 100);
         hosts.assertAllHeldBy(followers);
+    }
+
+    @Test
+    void aRunThatHasEndedCannotPutItsVoteInPlaceOfTheNextRuns() throws IOException {
+        RatisReplica replica = hosts.host(hosts.followers().get(0)).replica(hosts.group);
+        Engine ended = replica.running();
+        replica.restartIfRunning(ended, () -> {});
+
+        assertThatThrownBy(() -> ended.log().persistMetadata(RaftStorageMetadata.getDefault()))
+                .isInstanceOf(IOException.class);
+        assertThat(replica.folder().storedTerm()).isPositive();
     }
 
     @Test

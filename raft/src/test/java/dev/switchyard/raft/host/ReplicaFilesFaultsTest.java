@@ -16,6 +16,7 @@ import dev.switchyard.raft.store.LogFile;
 import dev.switchyard.raft.store.LogWriter;
 import dev.switchyard.raft.store.ReplicaFolder;
 import dev.switchyard.raft.store.Snapshots;
+import dev.switchyard.raft.store.WriteWatch;
 import dev.switchyard.testing.disk.Fault;
 import dev.switchyard.testing.disk.FaultyDisk;
 import java.io.IOException;
@@ -139,7 +140,7 @@ class ReplicaFilesFaultsTest {
 
         /** Two entries fill a file. */
         private void append(int count) throws IOException {
-            try (LogWriter writer = new LogWriter("test-log", log.recent(), 2_500, failure -> {})) {
+            try (LogWriter writer = new LogWriter("test-log", log.recent(), 2_500, new WriteWatch(), failure -> {})) {
                 for (int i = 0; i < count; i++) {
                     writer.append(entry(lastIndex + 1)).join();
                     lastIndex++;

@@ -119,7 +119,7 @@ class VoteOutTest {
     }
 
     @Test
-    void anOldDiskWaitsForEntriesThatOnlyAPeerOnAFullDiskHas() throws IOException {
+    void anOldDiskGetsTheEntriesThatOnlyAPeerOnAFullDiskHas() throws IOException {
         try (Hosts hosts = new Hosts(root).withFaultyDisks().found()) {
             hosts.append(3, 100);
             hosts.assertAllHeldBy(ABC);
@@ -139,11 +139,8 @@ class VoteOutTest {
             for (String name : ABC) {
                 hosts.start(name);
             }
-            await(
-                    "both have b's report",
-                    () -> hosts.status("a").waitingFor().isEmpty()
-                            && hosts.status("c").waitingFor().isEmpty());
-            hosts.assertNoLeaderIsElected();
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(List.of("a", "c"));
 
             hosts.disk("b").mend();
             hosts.append(1, 100);

@@ -38,7 +38,7 @@ class LogEndTest {
         snapshots = new Snapshots(folder.snapshots(), folder.setAside(), file -> {});
         snapshots.load();
         LogFolder recent = new LogFolder(Files.createDirectories(folder.segments()));
-        try (LogWriter writer = new LogWriter("test-log", recent, 300_000, failure -> {})) {
+        try (LogWriter writer = new LogWriter("test-log", recent, 300_000, new WriteWatch(), failure -> {})) {
             for (int index = 0; index <= 5; index++) {
                 writer.append(index == 1 ? configuration(MOVED) : entry(1 + index / 2, index))
                         .join();

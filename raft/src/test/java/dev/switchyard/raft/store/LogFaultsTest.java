@@ -84,7 +84,8 @@ class LogFaultsTest {
         }
 
         private void write() {
-            try (LogWriter writer = new LogWriter("test-log", folder, SEGMENT_BYTES, failure::complete)) {
+            try (LogWriter writer =
+                    new LogWriter("test-log", folder, SEGMENT_BYTES, new WriteWatch(), failure::complete)) {
                 for (int step = 0; step < 12 && !failure.isDone(); step++) {
                     if (step % 5 == 4) {
                         cut(writer);

@@ -1,0 +1,127 @@
+package dev.switchyard.raft.host;
+
+import dev.switchyard.raft.Disk;
+import dev.switchyard.raft.gate.Gate;
+import dev.switchyard.raft.message.Position;
+import dev.switchyard.raft.message.Stretch;
+import dev.switchyard.raft.store.LogFile;
+import dev.switchyard.raft.store.LogFolder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Fills a log for which no leader can be elected, from what is left on all of its group's disks. Each log may have been cut at
+ * damage of its own, or the only whole one may be closed for lack of room.
+ *
+ * <p>It only adds entries that a leader once wrote after this log's last, and acknowledges none. To Raft that is a late message.
+ */
+final class Refiller {
+    private static final Logger LOG = LoggerFactory.getLogger(Refiller.class);
+
+    private final RatisReplica replica;
+    private final AtomicBoolean underWay = new AtomicBoolean();
+
+    Refiller(RatisReplica replica) {
+        this.replica = replica;
+    }
+
+    /** One attempt, in the background, with the peers that have just answered. */
+    void begin(Engine engine, Collection<String> peers) {
+        if (underWay.compareAndSet(false, true)) {
+            List<String> nodes = new ArrayList<>(peers);
+            nodes.add(0, replica.host().node());
+            replica.host().runInBackground(() -> run(engine, nodes)).whenComplete((done, failure) -> {
+                replica.troubles().note(Troubles.Task.REFILL, failure);
+                underWay.set(false);
+            });
+        }
+    }
+
+    /** A rebuilt replica has set nothing aside, and so takes nobody's word before its gate has. */
+    private boolean isDue(Position last) throws IOException {
+        Gate gate = replica.gate();
+        return gate.isOpen()
+                ? !gate.isCaughtUp()
+                : replica.commitMark().committed().compareTo(last) > 0
+                        && !replica.folder().setAside().isEmpty();
+    }
+
+    private void run(Engine engine, List<String> nodes) throws IOException {
+        Position last = engine.last();
+        if (!isDue(last)) {
+            return;
+        }
+        List<PeerEntries> sources = new ArrayList<>();
+        List<Stretch> pieces = new ArrayList<>();
+        for (String node : nodes) {
+            PeerEntries source = new PeerEntries(replica, node);
+            try {
+                pieces.addAll(source.remains(last.index()));
+                sources.add(source);
+            } catch (CompletionException e) {
+                LOG.debug("{} does not say what it has left of {}", node, replica.group(), e);
+            }
+        }
+        try {
+            List<LogFile> files = fetch(engine, Stretch.route(last, pieces), sources);
+            if (!files.isEmpty()) {
+                replica.restartIfRunning(engine, () -> extend(engine, last, files));
+            }
+        } finally {
+            Disk.delete(replica.folder().refill());
+        }
+    }
+
+    /** As far as the first entry of which no copy is sound. */
+    private List<LogFile> fetch(Engine engine, List<Stretch> route, List<PeerEntries> sources) throws IOException {
+        List<LogFile> files = new ArrayList<>();
+        Path drafts = replica.folder().refill();
+        for (Stretch stretch : route) {
+            for (long next = stretch.first(); next <= stretch.last(); ) {
+                List<LogEntryProto> entries = readAny(sources, stretch, next);
+                if (engine.inbound().hearsLeader() || !replica.runs(engine)) {
+                    return List.of();
+                }
+                if (entries.isEmpty()) {
+                    return files;
+                }
+                if (!replica.host().headroom().admits(replica.group(), entries, true)) {
+                    throw new IOException("its disk is nearly full");
+                }
+                Disk.createFolder(drafts);
+                files.add(LogFile.write(drafts.resolve("entries-" + next), entries));
+                next += entries.size();
+            }
+        }
+        return files;
+    }
+
+    private static List<LogEntryProto> readAny(List<PeerEntries> sources, Stretch of, long from) throws IOException {
+        for (PeerEntries source : sources) {
+            List<LogEntryProto> entries = source.readRemains(of.term(), from, of.last());
+            if (!entries.isEmpty()) {
+                return entries;
+            }
+        }
+        return List.of();
+    }
+
+    private void extend(Engine ended, Position after, List<LogFile> files) throws IOException {
+        if (ended.last().equals(after)) {
+            new LogFolder(replica.folder().segments()).extend(files);
+            LOG.warn(
+                    "Pieced entries {} to {} of {} together from its replicas' files",
+                    after.index() + 1,
+                    files.get(files.size() - 1).last(),
+                    replica.group());
+        }
+    }
+}
