@@ -35,12 +35,8 @@ public interface ReplicaHost extends AutoCloseable {
      */
     void rejoin(GroupId group, List<String> nodes);
 
-    /**
-     * Tells a replica of this node where control places its group. It asks those nodes whenever it is in doubt.
-     *
-     * @param confirmed whether a leader of control that commits has just said so
-     */
-    void locate(GroupId group, List<String> nodes, boolean confirmed);
+    /** Tells a replica of this node where control places its group. It asks those nodes whenever it is in doubt. */
+    void locate(GroupId group, List<String> nodes);
 
     /** The groups of which this node has no replica, though a member has asked it for one since the last call. */
     Set<GroupId> takeAskedFor();

@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>If damage has taken a committed entry from all their logs, the floor is that entry, and so nobody is elected.
  *
- * <p>A group can move away without one of its members hearing of it. So an empty replica does not take the word of a single one
- * while another is empty too: the three would run a second copy of the group.
+ * <p>A group can commit, and even move away, without one of its members. So an empty replica does not take the word of a single
+ * one while another is empty too: the three could lose entries, or run a second copy of the group.
  */
 public final class Gate {
     private final ReplicaId self;
@@ -33,7 +33,7 @@ public final class Gate {
     private boolean caughtUp;
     private boolean lost;
     private boolean unwitnessed;
-    private List<String> confirmedNodes = List.of();
+
     private List<String> waitingFor;
 
     public Gate(ReplicaId self, List<ReplicaId> members) {
@@ -80,8 +80,11 @@ public final class Gate {
         List<ReplicaId> alsoEmpty = empty.stream()
                 .filter(id -> !id.equals(self) && !id.equals(excused))
                 .toList();
-        boolean confirmed = open || declaredCurrent || confirmedNodes.containsAll(ReplicaId.nodesOf(members));
-        if (!confirmed && empty.contains(self) && !alsoEmpty.isEmpty() && heard.size() - empty.size() == 1) {
+        if (!open
+                && !declaredCurrent
+                && empty.contains(self)
+                && !alsoEmpty.isEmpty()
+                && heard.size() - empty.size() == 1) {
             unwitnessed = true;
             waitingFor = ReplicaId.nodesOf(alsoEmpty);
             return;
@@ -142,12 +145,7 @@ public final class Gate {
         declaredCurrent = true;
     }
 
-    /** Takes the nodes on which a working leader of control places the group. */
-    public synchronized void confirm(List<String> nodes) {
-        confirmedNodes = nodes;
-    }
-
-    /** Whether it stays closed only because a single member says that the group is still here. */
+    /** Whether it stays closed only because a single member has any data. */
     public synchronized boolean isUnwitnessed() {
         return unwitnessed;
     }

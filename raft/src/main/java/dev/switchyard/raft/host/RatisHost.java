@@ -286,10 +286,10 @@ public final class RatisHost implements ReplicaHost {
     }
 
     @Override
-    public void locate(GroupId group, List<String> nodes, boolean confirmed) {
+    public void locate(GroupId group, List<String> nodes) {
         RatisReplica replica = replicas.get(group);
         if (replica != null) {
-            replica.locate(nodes, confirmed);
+            replica.locate(nodes);
         }
     }
 

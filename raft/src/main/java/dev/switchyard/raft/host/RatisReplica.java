@@ -547,9 +547,8 @@ final class RatisReplica {
         return Stream.concat(hints.stream(), placed.stream()).collect(Collectors.toSet());
     }
 
-    void locate(List<String> nodes, boolean confirmed) {
+    void locate(List<String> nodes) {
         placed = nodes;
-        gate.confirm(confirmed ? nodes : List.of());
     }
 
     boolean isPlacedElsewhere() {

@@ -230,7 +230,7 @@ class MoveTest {
             hosts.stopAll();
             new LogFolder(hosts.replicaFolder("d").segments()).dropEntries();
             hosts.start("a");
-            hosts.start("d").locate(hosts.group, ABD, false);
+            hosts.start("d").locate(hosts.group, ABD);
 
             await(
                     "it has heard of its members",

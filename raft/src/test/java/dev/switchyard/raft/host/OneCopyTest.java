@@ -11,8 +11,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group exists once, however many of the disks that it has left are emptied. */
 class OneCopyTest {
@@ -53,16 +51,11 @@ class OneCopyTest {
         assertAllLeaveOnceLocated();
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void twoLostDisksAreFilledOnTheWordOfControlOrOfTheOperator(boolean control) throws IOException {
+    @Test
+    void twoLostDisksAreFilledOnTheOperatorsWord() throws IOException {
         hosts.stopAll();
         renewAAndB();
-        if (control) {
-            hosts.host("a").locate(hosts.group, ABC, true);
-        } else {
-            hosts.machine("a").replica.declareCurrent();
-        }
+        hosts.machine("a").replica.declareCurrent();
         hosts.append(1, 100);
         hosts.assertAllHeldBy(ABC);
     }
@@ -85,7 +78,7 @@ class OneCopyTest {
             hosts.start(name);
         }
         await("the old replicas are gone", () -> {
-            ABC.forEach(name -> hosts.host(name).locate(hosts.group, DEF, false));
+            ABC.forEach(name -> hosts.host(name).locate(hosts.group, DEF));
             return ABC.stream().allMatch(name -> hosts.host(name).replicas().isEmpty());
         });
         hosts.assertAllHeldBy(DEF);

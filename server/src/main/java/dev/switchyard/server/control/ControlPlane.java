@@ -181,10 +181,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         pauses.scheduleWithFixedDelay(seen::look, 0, SeenRevision.LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
         pauses.scheduleWithFixedDelay(seenTime::look, 0, SeenRevision.LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
         disk.scheduleWithFixedDelay(
-                () -> steward.rejoin(moved.isAccepted(), poller.isConfirmed()),
-                0,
-                REJOIN_EVERY_MS,
-                TimeUnit.MILLISECONDS);
+                () -> steward.rejoin(moved.isAccepted()), 0, REJOIN_EVERY_MS, TimeUnit.MILLISECONDS);
         disk.scheduleWithFixedDelay(() -> jars.keepOnly(copy.get().config().allBuilds()), 1, 1, TimeUnit.HOURS);
         return copy.known().copy();
     }

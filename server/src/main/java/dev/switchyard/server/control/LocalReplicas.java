@@ -114,15 +114,14 @@ final class LocalReplicas {
      * Asks for each replica that this node should hold and does not, and tells the others where their groups are.
      *
      * @param accepted whether peers call this node at an address that the roster lacks. Their gates wait for its replicas.
-     * @param confirmed whether the roster is that of a leader which commits
      */
-    void rejoin(boolean accepted, boolean confirmed) {
+    void rejoin(boolean accepted) {
         if (!copy.known().isDone()) {
             return;
         }
         Roster roster = copy.get().roster();
         ReplicaHost bound = Objects.requireNonNull(host);
-        replicas().keySet().forEach(group -> bound.locate(group, roster.placesOf(group), confirmed));
+        replicas().keySet().forEach(group -> bound.locate(group, roster.placesOf(group)));
         if (isSeated(roster) || accepted) {
             // A move that was given up may have gone through, and only a leader could tell control so.
             Set<GroupId> askedFor = bound.takeAskedFor();

@@ -53,7 +53,7 @@ final class Poller implements AutoCloseable {
     private @Nullable String leader;
     private volatile @Nullable String objection;
     private volatile long heardMs = -NodeReports.DOWN_AFTER_MS;
-    private volatile long confirmedMs = -NodeReports.DOWN_AFTER_MS;
+
     private volatile Set<String> fullNodes = Set.of();
     private @Nullable ScheduledFuture<?> nextPulse;
     private long searchAtMs;
@@ -76,11 +76,6 @@ final class Poller implements AutoCloseable {
     /** For how long no tick has come from a leader. */
     long quietMs() {
         return Loops.nowMs() - heardMs;
-    }
-
-    /** Whether one leader has just sent two ticks in a row. A single one could be the last of a leader that was frozen. */
-    boolean isConfirmed() {
-        return Loops.nowMs() - confirmedMs < NodeReports.DOWN_AFTER_MS;
     }
 
     /** Why the node was last turned away; null once a tick has come since. */
@@ -170,7 +165,6 @@ final class Poller implements AutoCloseable {
         if (ticked) {
             heardMs = Loops.nowMs();
             objection = null;
-            confirmedMs = address.equals(leader) ? heardMs : confirmedMs;
         }
         if (ticked || leader == null) {
             leader = address;

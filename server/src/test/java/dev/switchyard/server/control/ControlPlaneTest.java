@@ -76,7 +76,7 @@ class ControlPlaneTest {
     private Set<GroupId> askedFor = Set.of();
     private Map<GroupId, Replica> held = Map.of();
 
-    private record Located(GroupId group, List<String> nodes, boolean confirmed) {}
+    private record Located(GroupId group, List<String> nodes) {}
 
     private static Word newDisk(long number) {
         return new Word(Standing.NEW, number, Set.of());
@@ -195,12 +195,12 @@ class ControlPlaneTest {
     }
 
     @Test
-    void aReplicaThatWaitsForNobodyIsToldWhereItsGroupIsButAPeersCopyConfirmsNothing() throws Exception {
+    void aReplicaThatWaitsForNobodyIsToldWhereItsGroupIs() throws Exception {
         peersKnowControlElsewhere(Map.of());
         var status = new ReplicaStatus(GroupId.CONTROL, false, null, 0, -1, List.of(), List.of(), false, false);
         held = Map.of(GroupId.CONTROL, (Replica) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {Replica.class}, (proxy, method, arguments) -> status));
-        assertThat(firstOf(located)).isEqualTo(new Located(GroupId.CONTROL, List.of("n1", "n2", "n3"), false));
+        assertThat(firstOf(located)).isEqualTo(new Located(GroupId.CONTROL, List.of("n1", "n2", "n3")));
     }
 
     private void peersKnowControlElsewhere(Map<GroupId, List<String>> moves) {
@@ -378,8 +378,8 @@ class ControlPlaneTest {
         }
 
         @Override
-        public void locate(GroupId group, List<String> nodes, boolean confirmed) {
-            located.add(new Located(group, nodes, confirmed));
+        public void locate(GroupId group, List<String> nodes) {
+            located.add(new Located(group, nodes));
         }
 
         @Override
