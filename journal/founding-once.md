@@ -19,7 +19,20 @@ its disk (`TRUSTS_ONE_ROUND`). A node answers only once it has looked at its dis
 events that the first had counted. An empty founder knows only the charter, so the cluster has to call: control's replicas on other nodes knock at one founder four times a second,
 and an empty founder listens for a second before it says that it is new. That adds up to a second to a founding. Nobody knocks at a founder that was removed or has moved, since its address may be a stranger's by then.
 
-**What is left.** If every founder is empty at once, and no other node is named with `--join` or heard within that second, nothing is left to say that there was a cluster, and they found a new one.
-`up` passes `--found` only for a new folder, since it can know.
-
 **Tests.** `FoundingSimulationTest` runs the rule with three to five founders, and catches four mistakes made on purpose. `ControlPlaneTest` covers its records, and `OneCommandLineTest` real processes.
+
+## The order
+
+That still took silence for proof: founders that were removed or cut off, and all wiped, [founded again](bugs/B2-removed-founders-found-again.md). No rule among them can help, since they hold
+exactly what they held at the first founding. Something must be there the first time and not the second.
+
+| Option | Against |
+| --- | --- |
+| Knock at removed founders too | It shows the peer secret to whoever has the address now, and does nothing for a cut link. |
+| A charter whose right to found expires | It is unsafe until then, too short for a slow installation, and rests on the clock of a new machine. |
+| No `--found` in the service file, and a chart that passes it only at installation | A pod keeps its command line, a rendered chart is always an installation, and deployed service files stay unsafe. |
+| A command that calls the founders | A founder that waits serves no HTTP, so it would need the peer port and a node's certificate. |
+| **An empty file in one founder's data folder, which the founding deletes** | One more step on separate machines. |
+
+A wiped disk lacks the file, so every deployed service file and chart is safe as it is. The others follow the one that has it, by their disks' numbers.
+`init` also leaves an order beside the charter, which the first founder that can delete it takes. So a script that makes a charter and starts nodes on one machine works as before, and only once.

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param self its name and advertised address; a node that control does not know joins the cluster
  * @param bindHost the interface to listen on
  * @param seeds peer addresses to ask, besides the founders'
- * @param found whether to found the cluster if no founder has ever been in it
+ * @param found whether to take part in a founding, if no founder has ever been in the cluster
  * @param tlsFolder holds {@code ca.pem}, {@code node.pem} and {@code node.key}; null without TLS
  * @param clockOffset added to the wall clock, for skew tests
  */
@@ -25,4 +25,9 @@ public record NodeConfig(
         Path data,
         boolean found,
         @Nullable Path tlsFolder,
-        Duration clockOffset) {}
+        Duration clockOffset) {
+    /** The empty file by which an operator lets the founders found, once. It lies with the data, so that a wiped disk lacks it. */
+    public static Path foundingOrderIn(Path data) {
+        return data.resolve("found");
+    }
+}

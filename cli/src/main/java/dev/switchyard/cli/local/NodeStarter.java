@@ -2,6 +2,7 @@ package dev.switchyard.cli.local;
 
 import dev.switchyard.cli.setup.Certificates;
 import dev.switchyard.cli.setup.ClockOffset;
+import dev.switchyard.cli.setup.FoundingOrder;
 import dev.switchyard.core.control.cluster.Member;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ final class NodeStarter {
                     "--join=" + members.stream().map(NodeStarter::address).collect(Collectors.joining(",")),
                     "--clock-offset=" + ClockOffset.format(clockOffsets.getOrDefault(name, Duration.ZERO))));
             if (found) {
+                FoundingOrder.give(folder.data(name));
                 arguments.add("--found");
             }
             if (folder.charter().tls()) {

@@ -69,6 +69,7 @@ public final class InitCommand implements Subcommand {
                 options.awaitsRestore(),
                 job.forFounding(options.awaitsRestore()));
         PrivateFiles.writeJson(file, founding.charter());
+        FoundingOrder.leaveBeside(file);
         return out.result(
                 new Result(file.toAbsolutePath().toString(), founding.charter().clusterId(), secure, founding.token()),
                 describe(founding));
@@ -86,6 +87,7 @@ public final class InitCommand implements Subcommand {
                 Next, %3$sstart every founder with --found:
                   switchyard node %4$s --charter %1$s --data DIR%5$s --found
 
+                If no founder reads this very file, also run `touch DIR/found` on one of them, and never again.
                 Unless timedatectl calls a founder's clock synchronized, check the time and run `switchyard confirm-time`.
                 """.formatted(
                         file,

@@ -58,7 +58,9 @@ public final class NodeCommand implements Subcommand {
 
     @Option(
             names = "--found",
-            description = "Found the cluster if no founder has ever been in it, and else join it. Safe at every start.")
+            description =
+                    "Take part in founding a new cluster, and else join. Safe at every start, since a founding also uses up"
+                            + " an empty file: DIR/found on one founder, or the one that `init` left beside the charter.")
     private boolean found;
 
     @Option(
@@ -128,6 +130,9 @@ public final class NodeCommand implements Subcommand {
         // A node that holds replicas can answer for them without any room.
         if (!Files.isDirectory(data.resolve("logs"))) {
             DiskRoom.await(data);
+        }
+        if (found && charter.founders().stream().map(Member::name).anyMatch(self.name()::equals)) {
+            FoundingOrder.take(charterFile, data);
         }
         return new NodeConfig(charter, self, listenOn, peers, data.toAbsolutePath(), found, certs, offset);
     }

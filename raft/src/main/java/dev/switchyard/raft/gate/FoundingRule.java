@@ -9,6 +9,8 @@ import java.util.stream.Collectors;
  * Tells a founder with an empty disk whether to found the cluster or to join it. It founds only if there was a moment at
  * which no founder had ever been in the cluster.
  *
+ * <p>Founders that were all wiped say the same, though the cluster runs on other nodes. So the first to found also needs the operator's order.
+ *
  * <p>The first to see that moment ends it, by founding. So each empty disk draws a number, and a founder keeps the numbers of
  * the disks that it saw. Those disks found too, and any later one joins.
  */
@@ -47,8 +49,12 @@ public final class FoundingRule {
         this.disk = disk;
     }
 
-    /** Takes the founders' answers, this one's too, to questions that were all asked after the last round had ended. */
-    public Verdict weigh(Map<String, Word> round) {
+    /**
+     * Takes the founders' answers, this one's too, to questions that were all asked after the last round had ended.
+     *
+     * @param ordered whether the operator's order to found is on this disk
+     */
+    public Verdict weigh(Map<String, Word> round, boolean ordered) {
         for (Word word : round.values()) {
             if (word.foundedOn.contains(disk)) {
                 return new Found(word.foundedOn);
@@ -63,7 +69,7 @@ public final class FoundingRule {
         // The answers of one round are from different moments. If the next repeats them, all were true in between.
         boolean repeated = round.equals(lastRound);
         lastRound = round;
-        return missing.isEmpty() && repeated
+        return missing.isEmpty() && repeated && ordered
                 ? new Found(round.values().stream().map(Word::disk).collect(Collectors.toSet()))
                 : new Wait(missing);
     }

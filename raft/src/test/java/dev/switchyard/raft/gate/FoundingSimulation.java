@@ -118,9 +118,9 @@ final class FoundingSimulation {
             ask(node, node.unasked.remove(random.nextInt(node.unasked.size())));
         } else if (!node.disk.isMember()) {
             if (mistake == Mistake.TRUSTS_ONE_ROUND) {
-                node.rule.weigh(node.round);
+                node.rule.weigh(node.round, true);
             }
-            obey(node, node.rule.weigh(node.round));
+            obey(node, node.rule.weigh(node.round, true));
             beginRound(node);
         }
     }

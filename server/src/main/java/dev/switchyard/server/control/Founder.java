@@ -13,6 +13,7 @@ import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -45,6 +46,7 @@ final class Founder {
     private final Rpc rpc;
     private final ViewCopy copy;
     private final Path file;
+    private final Path order;
 
     /** Null until the node has looked at its disk, since a member must never be taken for new. */
     private volatile @Nullable Supplier<Word> word;
@@ -54,6 +56,7 @@ final class Founder {
         this.rpc = rpc;
         this.copy = copy;
         this.file = file;
+        order = NodeConfig.foundingOrderIn(config.data());
     }
 
     /**
@@ -68,6 +71,9 @@ final class Founder {
                 !holdsReplicas && !hasRun() && (stored != null || !copy.known().isDone());
         boolean asks = empty && config.found() && names().contains(config.self().name());
         Set<Long> foundedOn = asks ? ask(stored, peek) : stored == null ? Set.of() : stored.foundedOn;
+        if (Files.deleteIfExists(order)) {
+            Disk.sync(config.data());
+        }
         word = () -> new Word(
                 asks || !empty || copy.known().isDone() ? Standing.MEMBER : Standing.WAITING_TO_JOIN, 0, foundedOn);
         return empty && !foundedOn.isEmpty();
@@ -79,15 +85,16 @@ final class Founder {
         Disk.writeRecord(file, stored);
         long readyAtMs = Loops.nowMs() + LISTEN_MS;
         FoundingRule rule = new FoundingRule(names(), stored.disk);
-        List<String> awaited = List.of();
+        List<String> awaited = names();
         while (!Thread.currentThread().isInterrupted()) {
             boolean listening = Loops.nowMs() < readyAtMs;
+            boolean ordered = Disk.exists(order);
             peek.get().join();
             Standing unfounded = listening || hasRun() ? Standing.WAITING_TO_JOIN : Standing.NEW;
             Word own =
                     new Word(stored.foundedOn.isEmpty() ? unfounded : Standing.MEMBER, stored.disk, stored.foundedOn);
             word = () -> own;
-            FoundingRule.Verdict verdict = hasRun() ? new FoundingRule.Join() : rule.weigh(round(own));
+            FoundingRule.Verdict verdict = hasRun() ? new FoundingRule.Join() : rule.weigh(round(own), ordered);
             if (verdict instanceof FoundingRule.Found found) {
                 Disk.writeRecord(file, new Stored(stored.disk, found.on()));
                 LOG.info("Founding the cluster, since no founder has been in it");
@@ -97,14 +104,13 @@ final class Founder {
                 LOG.info("The cluster is already founded, so this node joins it and catches up");
                 return Set.of();
             }
-            if (!listening
-                    && !wait.forFounders().isEmpty()
-                    && !wait.forFounders().equals(awaited)) {
+            if (!listening && !wait.forFounders().equals(awaited)) {
                 awaited = wait.forFounders();
                 LOG.info(
-                        "Waiting for {}. To found the cluster, start every founder with --found, at the charter's address."
-                                + " If it exists and no founder is left, name another node with --join",
-                        String.join(", ", awaited));
+                        "Waiting for {}. For a new cluster, start every founder with --found, at the charter's address, and on one of them run `touch {}`."
+                                + " If the cluster exists, do not: name one of its nodes with --join",
+                        awaited.isEmpty() ? "the order to found" : String.join(", ", awaited),
+                        order);
             }
             LockSupport.parkNanos(BETWEEN_ROUNDS.toNanos());
         }

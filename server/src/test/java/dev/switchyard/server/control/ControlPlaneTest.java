@@ -98,6 +98,7 @@ class ControlPlaneTest {
 
     @Test
     void nothingIsFoundedUntilEveryFounderIsReadyTo() throws Exception {
+        orderFounding();
         foundersSay.put("n1", newDisk(1));
         FutureTask<ControlPlane> starting = startUndecided();
         foundersSay.put("n2", new Word(Standing.WAITING_TO_JOIN, 0, Set.of()));
@@ -116,6 +117,24 @@ class ControlPlaneTest {
     }
 
     @Test
+    void foundersThatAreAllEmptyWaitForAnOrderAndUseItUp() throws Exception {
+        foundersSay.putAll(Map.of("n1", newDisk(1), "n2", newDisk(2)));
+        FutureTask<ControlPlane> starting = startUndecided();
+        // So many rounds outlast the second for which it listens for a knock.
+        assertThat(founderQuestions.tryAcquire(40, 20, TimeUnit.SECONDS)).isTrue();
+        assertThat(founded).isEmpty();
+
+        orderFounding();
+        starting.get().close();
+        assertThat(founded).isEqualTo(GROUPS);
+        assertThat(NodeConfig.foundingOrderIn(data)).doesNotExist();
+    }
+
+    private void orderFounding() throws IOException {
+        Files.createFile(NodeConfig.foundingOrderIn(data));
+    }
+
+    @Test
     void aFounderFollowsOneThatHasFoundedWithItsDisk() throws Exception {
         FutureTask<ControlPlane> starting = startUndecided();
         foundersSay.put("n1", new Word(Standing.MEMBER, 0, Set.of(ownWord().disk(), 1L, 2L)));
@@ -125,6 +144,7 @@ class ControlPlaneTest {
 
     @Test
     void aFounderJoinsOneThatHasFoundedWithAnotherDisk() throws Exception {
+        orderFounding();
         foundersSay.put("n1", new Word(Standing.MEMBER, 0, Set.of(0L, 1L, 2L)));
         foundersSay.put("n2", newDisk(3));
         start("a", true).close();
@@ -133,6 +153,7 @@ class ControlPlaneTest {
 
     @Test
     void aFoundingThatCrashedIsFinishedAtTheNextStart() throws Exception {
+        orderFounding();
         foundersSay.putAll(Map.of("n1", newDisk(1), "n2", newDisk(2)));
         crashWhileFounding = true;
         assertThatThrownBy(() -> start("a", true).close()).hasMessage("crash");
@@ -144,6 +165,7 @@ class ControlPlaneTest {
     /** Otherwise a founder that lost its disk just then would never hear of its replicas, for which the others wait. */
     @Test
     void aFoundingIsNotOverUntilTheFounderCanTellOthersOfTheClusterAfterARestart() throws Exception {
+        orderFounding();
         foundersSay.putAll(Map.of("n1", newDisk(1), "n2", newDisk(2)));
         Path obstacle = Files.createDirectories(data.resolve("control/view/obstacle"));
         assertThatThrownBy(() -> start("a", true).close()).isInstanceOf(IOException.class);
@@ -165,6 +187,7 @@ class ControlPlaneTest {
 
     @Test
     void aWipedFounderLearnsItsGroupsAndTokensFromAPeerEvenIfToldToFound() throws Exception {
+        orderFounding();
         ControlState state = ControlState.founding(charter("a"));
         state.apply(new Change.Joined(FOUNDERS, 0));
         state.replay(new ControlEntry.Tick(1_800_000_000));
