@@ -29,7 +29,7 @@ B reports those and its stored term, just as a replica does that has opened its 
 Opening the log without room was turned down: Ratis and each machine write files as they start.
 The tests are `VoteOutTest.aRebootGoesOnBesideAPeerThatHasStartedOnAFullDisk` and `LogEndTest`, and the simulation's replicas now report so too.
 
-**By design.** A reboot still waits for room if only the full disk has some entry, since A's disk may be an old copy that lacks what A acknowledged: `anOldDiskWaitsForEntriesThatOnlyAPeerOnAFullDiskHas`.
+**If only the full disk has some entry,** a reboot still waited for room, [until 0.6](BK57-entries-only-on-a-full-disk.md).
 
 ## A damaged segment of identities stopped a log
 
