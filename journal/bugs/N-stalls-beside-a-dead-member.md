@@ -44,6 +44,6 @@ The same faults then stopped the log for 15 s, and the clients' record held.
 
 **Test.** `LastCopyTest.theOnlyCurrentSnapshotIsCopiedWithItsDamageIfMachinesCanBearThat`.
 
-**Left.** A segment that has no index yet is read whole when a store loads, so damage there still stops the log: `DiskIdentityStoreTest.aSnapshotWithADamagedSegmentThatHasNoIndexYetCannotBeLoaded`.
+**Left.** A segment that has no index yet is read whole when a store loads, so damage there still stops the log: `DiskIdentityStoreTest.aSnapshotWithADamagedSegmentThatHasNoIndexYetCanBeLoaded`.
 Skipping the block would count resends of its events twice. Failing only the look-ups that meet it, as with an index, would not help: a small file has 256 blocks, and with no filter
 one new event in 256 meets it, so nearly every batch would fail. A page of parity for each file would mend one bad sector, and was not built.

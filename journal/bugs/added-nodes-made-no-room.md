@@ -16,8 +16,7 @@ Each such move narrows a difference, so they end. The balancer then evens out wi
 
 **What is left.** Logs are whole, and do not split while memory is short. Three logs on four nodes leave one node with all three, and nodes beyond nine add nothing.
 A new log inherits all of its parent's identities, since a stored fingerprint does not tell which half its event would go to. So from two thirds full, five to eight nodes have no more room than four.
-The two logs could share the parent's filters on one node, but moving one of them away would then free nothing. `RememberTest.logsThatHaveOutgrownFourNodesStayWholeAndLeaveANodeFull` and
-`IdentityRoomTest.aNodeThatWasOverTwoThirdsFullHasNoRoomForASplitAfterSheddingALog` are expected to fail once this is fixed.
+The two logs could share the parent's filters on one node, but moving one of them away would then free nothing. That is [still open](BK47-full-nodes-cannot-split.md).
 
 **Tests.** `RememberTest.addedNodesTakeLogsOffNodesThatAreFullAndTheLogsStayThere`, `aNodeWithLittleMemoryToSpareIsSentOneLogAtATime`, and `IdentityRoomTest`.
 

@@ -41,6 +41,9 @@ public interface ReplicaHost extends AutoCloseable {
     /** The groups of which this node has no replica, though a member has asked it for one since the last call. */
     Set<GroupId> takeAskedFor();
 
+    /** Whether this node's replica is known to lack committed entries, as after damage or on a new disk. */
+    boolean lacksEntries(GroupId group);
+
     Map<GroupId, Replica> replicas();
 
     @Override

@@ -155,6 +155,15 @@ public final class Gate {
         return open && term > floorTerm && last.compareTo(floor) >= 0;
     }
 
+    /** Keeps a vote that is on no disk, by refusing other candidates of that term and all earlier leaders. */
+    public synchronized boolean spendVote(long term, Position last) {
+        boolean admitted = admitsCandidate(term, last);
+        if (admitted) {
+            floorTerm = term;
+        }
+        return admitted;
+    }
+
     public synchronized boolean admitsLeader(long term) {
         return open && term >= floorTerm;
     }

@@ -49,11 +49,16 @@ record Elections(RpcType type, RatisReplica replica) implements RaftServerRpc {
         if (gate.admitsCandidate(term, Position.of(TermIndex.valueOf(request.getCandidateLastEntry())))) {
             return null;
         }
-        RaftRpcRequestProto header = request.getServerRequest();
         // The term lets a candidate from an old disk catch up with the terms that are used.
+        return replyTo(request, gate.floorTerm(), false);
+    }
+
+    static RequestVoteReplyProto replyTo(RequestVoteRequestProto request, long term, boolean granted) {
+        RaftRpcRequestProto header = request.getServerRequest();
         return RequestVoteReplyProto.newBuilder()
-                .setTerm(gate.floorTerm())
+                .setTerm(term)
                 .setServerReply(RaftRpcReplyProto.newBuilder()
+                        .setSuccess(granted)
                         .setRequestorId(header.getRequestorId())
                         .setReplyId(header.getReplyId())
                         .setRaftGroupId(header.getRaftGroupId()))

@@ -156,6 +156,9 @@ final class Inbound {
 
     private AppendReply noted(AppendRequest request, AppendEntriesReplyProto reply) {
         boolean matched = reply.getResult() == AppendResult.SUCCESS;
+        if (matched && request.term() < engine.replica().gate().floorTerm()) {
+            throw new RpcException(Kind.FAILED, "it has since voted in a later term");
+        }
         // Ratis acknowledges at once an entry that it already has, even if that one is still waiting for its sync.
         if (matched && reply.getMatchIndex() > engine.division().getRaftLog().getFlushIndex()) {
             throw new RpcException(Kind.FAILED, "the entries are not on disk yet");

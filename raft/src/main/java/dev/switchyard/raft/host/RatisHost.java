@@ -9,7 +9,6 @@ import dev.switchyard.raft.message.Peers;
 import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
-import dev.switchyard.raft.store.CommitMark;
 import dev.switchyard.raft.store.ReplicaFolder;
 import dev.switchyard.raft.store.Snapshots;
 import dev.switchyard.transport.Loops;
@@ -185,7 +184,7 @@ public final class RatisHost implements ReplicaHost {
         if (identity != null && !identity.id().node().equals(context.node())) {
             throw new IOException(folder.path() + " belongs to " + identity.id().node() + ", not to " + context.node());
         }
-        if (tombstone != null && (identity == null || tombstone.excludes(identity.id()))) {
+        if (tombstone != null && (identity == null ? !folder.hasIdentityFile() : tombstone.excludes(identity.id()))) {
             folder.deleteReplica();
         } else if (identity != null) {
             folder.barEarlierReleases(identity);
@@ -267,7 +266,10 @@ public final class RatisHost implements ReplicaHost {
         RatisReplica replica = create(
                 group,
                 identity,
-                () -> new Snapshots(folder.snapshots(), folder.setAside(), file -> {}).plant(seed, identity.members()));
+                () -> folder.create(
+                        identity,
+                        () -> new Snapshots(folder.snapshots(), folder.setAside(), file -> {})
+                                .plant(seed, identity.members())));
         if (newcomer) {
             replica.gate().openForNewcomer();
         }
@@ -293,6 +295,12 @@ public final class RatisHost implements ReplicaHost {
         }
     }
 
+    @Override
+    public boolean lacksEntries(GroupId group) {
+        RatisReplica replica = replicas.get(group);
+        return replica != null && replica.lacksEntries();
+    }
+
     void noteAskedFor(GroupId group) {
         askedFor.add(group);
     }
@@ -311,8 +319,8 @@ public final class RatisHost implements ReplicaHost {
      */
     synchronized void rebuild(GroupId group, ReplicaId id, List<ReplicaId> members, Position committed) {
         if (!replicas.containsKey(group) && !isBuried(group, id)) {
-            CommitMark mark = new CommitMark(folderOf(group).commitMark());
-            openLater(create(group, new ReplicaFolder.Identity(id, members), () -> mark.begin(committed)));
+            var identity = new ReplicaFolder.Identity(id, members);
+            openLater(create(group, identity, () -> folderOf(group).rebuild(identity, committed)));
         }
     }
 
@@ -351,15 +359,15 @@ public final class RatisHost implements ReplicaHost {
     }
 
     private RatisReplica create(GroupId group, ReplicaFolder.Identity identity) {
-        return create(group, identity, () -> {});
+        return create(group, identity, () -> folderOf(group).create(identity, () -> {}));
     }
 
-    private RatisReplica create(GroupId group, ReplicaFolder.Identity identity, Disk.Step fill) {
+    private RatisReplica create(GroupId group, ReplicaFolder.Identity identity, Disk.Step makeFiles) {
         if (!started || closed) {
             throw new IllegalStateException("the replica host is not running");
         }
         try {
-            folderOf(group).create(identity, fill);
+            makeFiles.run();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

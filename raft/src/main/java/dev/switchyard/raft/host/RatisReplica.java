@@ -316,6 +316,12 @@ final class RatisReplica {
         }
     }
 
+    boolean lacksEntries() {
+        return gate.isLost()
+                || report().filter(own -> commitMark.committed().compareTo(own.last()) > 0)
+                        .isPresent();
+    }
+
     boolean waitsForRoom() {
         return waitsForRoom;
     }

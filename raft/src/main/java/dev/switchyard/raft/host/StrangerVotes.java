@@ -29,9 +29,21 @@ final class StrangerVotes {
         this.engine = engine;
     }
 
-    /** Ratis's answer to any candidate. */
+    /** The answer to any candidate. */
     RequestVoteReplyProto answer(RequestVoteRequestProto request) throws IOException {
         RatisInternals.startVoting(engine.division());
+        if (!engine.isMember() && !engine.replica().gate().isCaughtUp() && isFromNewerStranger(request)) {
+            return answerAtTheGate(request);
+        }
+        RequestVoteReplyProto reply = askRatis(request);
+        // The gate may have given that term's vote away meanwhile.
+        RequestVoteReplyProto refusal = reply.getServerReply().getSuccess()
+                ? Elections.refusal(engine.replica().gate(), request)
+                : null;
+        return refusal != null ? refusal : reply;
+    }
+
+    private RequestVoteReplyProto askRatis(RequestVoteRequestProto request) throws IOException {
         if (!isFromNewerStranger(request) || !underWay.compareAndSet(false, true)) {
             return engine.server().requestVote(request);
         }
@@ -69,6 +81,22 @@ final class StrangerVotes {
                 && engine.division().getRaftConf().getCurrentPeers().stream()
                         .noneMatch(peer -> peer.getId().equals(candidate))
                 && last.compareTo(engine.last()) > 0;
+    }
+
+    /**
+     * Damage or a lost disk can leave a log that ends before this replica joined, and Ratis then refuses its own name too. So the
+     * gate keeps the vote. A restart forgets it, which the gate makes as harmless as after the loss of a disk.
+     */
+    private RequestVoteReplyProto answerAtTheGate(RequestVoteRequestProto request) {
+        long term = request.getCandidateTerm();
+        Position last = Position.of(TermIndex.valueOf(request.getCandidateLastEntry()));
+        // The term and the log are read second. Whatever changes them later is refused as it is answered.
+        boolean granted = request.getPreVote()
+                ? !engine.inbound().hearsLeader()
+                : engine.replica().gate().spendVote(term, last)
+                        && term > engine.term()
+                        && last.compareTo(engine.last()) >= 0;
+        return Elections.replyTo(request, Math.max(term, engine.term()), granted);
     }
 
     private RequestVoteReplyProto answerInOwnName(RequestVoteRequestProto request) throws IOException {

@@ -6,6 +6,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.raft.Disk;
+import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
 import dev.switchyard.raft.message.Wire;
@@ -54,6 +55,20 @@ public record ReplicaFolder(Path path, GroupId group) {
         deleteData();
         fill.run();
         Disk.writeRecord(path.resolve("identity"), identity);
+    }
+
+    /** Starts a replica that belongs behind the gate. If only its identity was lost, it keeps its log, which may be the last copy. */
+    public void rebuild(Identity identity, Position committed) throws IOException {
+        if (Disk.exists(storage())) {
+            Disk.writeRecord(path.resolve("identity"), identity);
+        } else {
+            create(identity, () -> new CommitMark(commitMark()).begin(committed));
+        }
+    }
+
+    /** Also a damaged one. */
+    public boolean hasIdentityFile() throws IOException {
+        return Disk.exists(path.resolve("identity"));
     }
 
     /** An earlier release would take the log's archived part for lost, and so drop the rest. */

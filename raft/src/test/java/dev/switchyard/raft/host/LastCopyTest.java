@@ -22,12 +22,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica never destroys what may be the last good copy, and passes damage on only if no copy is sound. */
 class LastCopyTest {
@@ -155,7 +157,7 @@ class LastCopyTest {
 
     @Test
     void snapshotsThatAreAllDamagedInDifferentPlacesMendEachOther() throws IOException {
-        startDamagedInDifferentPlaces(true);
+        startDamagedInDifferentPlaces(true, true);
 
         hosts.append(3, 100);
         hosts.assertAllHeldBy(ABC);
@@ -163,7 +165,7 @@ class LastCopyTest {
 
     @Test
     void aSnapshotThatItsMachineCannotMakeAgainIsNotSalvaged() throws IOException {
-        startDamagedInDifferentPlaces(false);
+        startDamagedInDifferentPlaces(true, false);
         await("each was asked", () -> ABC.stream().allMatch(name -> hosts.hindrances(name).refusedSalvage));
         hosts.append(3, 100);
         assertThat(ABC).noneMatch(name -> hosts.status(name).current());
@@ -172,7 +174,18 @@ class LastCopyTest {
         hosts.assertAllHeldBy(ABC);
     }
 
-    private void startDamagedInDifferentPlaces(boolean salvages) throws IOException {
+    @Tag("long")
+    @ExpectedToFail(
+            value = "only a machine that can run on its damaged snapshot mends it from a peer's",
+            withExceptions = AssertionError.class)
+    @Test
+    void snapshotsOnWhichNoMachineCanRunMendEachOther() throws IOException {
+        startDamagedInDifferentPlaces(false, true);
+
+        hosts.assertAllHeldBy(ABC);
+    }
+
+    private void startDamagedInDifferentPlaces(boolean bearable, boolean salvages) throws IOException {
         for (int i = 0; i < ABC.size(); i++) {
             hosts.machine(ABC.get(i)).trimKeeping(3 + i).join();
         }
@@ -183,7 +196,7 @@ class LastCopyTest {
             bulk[i] = 1;
             Files.write(bulkOf(name), bulk);
             hosts.hindrances(name).checksBulk = true;
-            hosts.hindrances(name).bearsDamage = true;
+            hosts.hindrances(name).bearsDamage = bearable;
             hosts.hindrances(name).salvages = salvages;
         }
         startAll();

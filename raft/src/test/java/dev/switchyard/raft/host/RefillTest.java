@@ -54,6 +54,20 @@ class RefillTest {
         assertAllGoOn();
     }
 
+    @Test
+    void theOnlyTwoCopiesLieBesideDamagedIdentities() throws IOException {
+        hosts.stop("c");
+        hosts.append(3, 100);
+        markAndStop(List.of("a", "b"));
+        DamageTest.flip(hosts.replicaFolder("a").path().resolve("identity"));
+        Files.delete(hosts.replicaFolder("b").path().resolve("identity"));
+
+        for (String name : ABC) {
+            hosts.start(name).rejoin(hosts.group, ABC);
+        }
+        hosts.assertAllHeldBy(ABC);
+    }
+
     @Tag("long")
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4})

@@ -4,6 +4,8 @@ import static dev.switchyard.raft.host.Hosts.ABC;
 import static dev.switchyard.raft.host.Hosts.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.raft.store.LogFile;
+import dev.switchyard.raft.store.LogFolder;
 import dev.switchyard.raft.store.ReplicaFolder;
 import dev.switchyard.testing.disk.Fault;
 import java.io.IOException;
@@ -166,6 +168,38 @@ class VoteOutTest {
             hosts.stop("b");
             hosts.append(1, 100);
             hosts.assertAllHeldBy(List.of("c", "d"));
+        }
+    }
+
+    /** Its log names no member at all, or neither it nor the only candidate. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void aNewcomerWhoseLogIsCutBeforeItJoinedVotesForItsPartner(int damagedEntry) throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            List<String> pair = List.of("d", "e");
+            List<String> placed = List.of("a", "d", "e");
+            hosts.start("d");
+            hosts.start("e");
+            for (List<String> nodes : List.of(List.of("a", "b", "d"), placed)) {
+                hosts.append(3, 100);
+                hosts.machine(hosts.leader()).replica.moveTo(nodes).join();
+                hosts.assertAllHeldBy(nodes);
+            }
+            hosts.machine("e").trimKeeping(1).join(); // So that only a leader can fill the other.
+            hosts.stop("a", "b", "c");
+            await(
+                    "a is out",
+                    () -> pair.stream()
+                            .allMatch(name -> "a".equals(hosts.status(name).votedOut())));
+            hosts.stopAll();
+            LogFile file = new LogFolder(hosts.replicaFolder("d").segments()).find(damagedEntry);
+            RefillTest.zeroStartOfEntry(file.path(), damagedEntry - file.first());
+
+            for (String name : pair) {
+                hosts.start(name).locate(hosts.group, placed);
+            }
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(pair);
         }
     }
 

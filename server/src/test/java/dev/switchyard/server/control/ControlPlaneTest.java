@@ -406,6 +406,11 @@ class ControlPlaneTest {
         }
 
         @Override
+        public boolean lacksEntries(GroupId group) {
+            return true;
+        }
+
+        @Override
         public Set<GroupId> takeAskedFor() {
             return askedFor;
         }

@@ -78,7 +78,7 @@ class IdentityRoomTest {
         assertThat(room.state()).isEqualTo(expected);
     }
 
-    /** A known issue: this is expected to fail once a split no longer doubles a log's identities. */
+    /** A split doubles a log's identities. */
     @ParameterizedTest
     @CsvSource({"66, SPARE", "67, ENOUGH"})
     void aNodeThatWasOverTwoThirdsFullHasNoRoomForASplitAfterSheddingALog(int percentFull, Memory expected) {

@@ -1,6 +1,7 @@
 package dev.switchyard.storage.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.block.Fingerprints;
@@ -26,6 +27,7 @@ import jdk.jfr.consumer.RecordingFile;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DiskIdentityStoreTest {
     @TempDir
@@ -163,9 +165,11 @@ class DiskIdentityStoreTest {
         }
     }
 
-    /** A known issue: this is expected to fail once a store can make do without the damaged block. */
+    @ExpectedToFail(
+            value = "a store cannot make do without a damaged block, so its log stops",
+            withExceptions = AssertionError.class)
     @Test
-    void aSnapshotWithADamagedSegmentThatHasNoIndexYetCannotBeLoaded() throws IOException {
+    void aSnapshotWithADamagedSegmentThatHasNoIndexYetCanBeLoaded() throws IOException {
         Path snapshot = Files.createDirectory(root.resolve("snapshot"));
         long index;
         try (DiskIdentityStore store = open(null, -1)) {
@@ -177,7 +181,7 @@ class DiskIdentityStoreTest {
         open(snapshot, index).close();
 
         flipLastEntry(Folders.list(snapshot, Segment.FILE_PREFIX).get(0));
-        assertThatThrownBy(() -> open(snapshot, index).close()).isInstanceOf(DamagedFileException.class);
+        assertThatCode(() -> open(snapshot, index).close()).doesNotThrowAnyException();
     }
 
     /** A link to itself fails to open, as any file does for lack of descriptors or permission, and even for root. */

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RememberTest {
     private static final long DAY_S = 86_400;
@@ -88,19 +89,30 @@ class RememberTest {
         }
     }
 
-    /** A known issue: this is expected to fail once control can split the logs of nodes that are short of memory. */
+    @ExpectedToFail(
+            value = "control cannot split the logs of nodes that are short of memory",
+            withExceptions = AssertionError.class)
+    @Test
+    void addedNodesMakeRoomForLogsThatHaveOutgrownFour() {
+        Rig grown = outgrown(8);
+        assertThat(grown.leader.fullNodes(grown.nowMs)).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {6, 8})
-    void logsThatHaveOutgrownFourNodesStayWholeAndLeaveANodeFull(int nodes) {
-        Rig grown = new Rig(Rig.members(3, 0), 3, 192);
-        Rig.members(nodes, 0).forEach(member -> grown.nodes.put(member.name(), member));
-        runWithRoomFor(grown, 1, 700);
-
+    void logsSplitOnlyOnceTheirNodesHaveTheMemory(int nodes) {
+        Rig grown = outgrown(nodes);
         assertThat(grown.state.roster().hasFounded(6)).isFalse();
-        assertThat(grown.leader.fullNodes(grown.nowMs)).isNotEmpty();
 
         grown.memories.clear();
         grown.runUntil(() -> grown.state.roster().hasFounded(6));
+    }
+
+    private static Rig outgrown(int nodes) {
+        Rig grown = new Rig(Rig.members(3, 0), 3, 192);
+        Rig.members(nodes, 0).forEach(member -> grown.nodes.put(member.name(), member));
+        runWithRoomFor(grown, 1, 700);
+        return grown;
     }
 
     private static void runWithRoomFor(Rig rig, int logsThatFit, int seconds) {
