@@ -139,7 +139,7 @@ public final class LeaderBalancer {
     }
 
     private boolean mustLeave(String node) {
-        return roster.draining(node) || census.diskLow(node, nowMs);
+        return roster.draining(node) || census.diskLow(node, nowMs) || census.cannotStartWorkers(node, nowMs);
     }
 
     private void relieve(String node) {

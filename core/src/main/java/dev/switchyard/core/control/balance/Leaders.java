@@ -77,6 +77,7 @@ final class Leaders {
         return roster.nodesOf(group).stream()
                 .filter(node -> !node.equals(from) && census.current(group, node, nowMs))
                 .filter(node -> ReplicaBalancer.takesWork(roster, census, node, nowMs))
+                .filter(node -> !census.cannotStartWorkers(node, nowMs))
                 .map(node -> new Handover(group, from, node))
                 .toList();
     }

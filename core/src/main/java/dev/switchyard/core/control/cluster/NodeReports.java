@@ -132,6 +132,15 @@ public final class NodeReports {
                 && last.beat().workers().stream().allMatch(worker -> worker.ready() || worker.loadError() != null);
     }
 
+    /** Whether it lacks the descriptors, processes or memory to start a worker. */
+    public boolean cannotStartWorkers(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last != null
+                && last.beat().workers().stream()
+                        .flatMap(worker -> worker.stuck().stream())
+                        .anyMatch(stuck -> stuck.nodeLacks() == WorkerReport.Stuck.Lack.PROCESS);
+    }
+
     /** The highest {@link WorkerReport#busyShare} among the workers that windows wait for. */
     public double busiestOwner(String node, long nowMs) {
         Heard last = up(node, nowMs);

@@ -9,6 +9,7 @@ import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.ReplicaStatus;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IntSummaryStatistics;
@@ -153,6 +154,22 @@ class MembershipTest {
         assertThat(rig.refused(new Command.RemoveNode("n0"))).contains("stop it first");
         rig.done(new Command.Undrain("n0"));
         rig.runUntil(() -> spread(rig, Status.Node::replicas) == 0);
+    }
+
+    @Test
+    void aNodeThatCannotStartAWorkerLeadsNothingUntilItCan() {
+        Rig rig = new Rig();
+        rig.runUntil(() -> rig.leaders.containsValue("n0"));
+        var lack = WorkerReport.Stuck.withoutEvent(0, Instant.EPOCH, "too few descriptors")
+                .forLackOf(WorkerReport.Stuck.Lack.PROCESS);
+        rig.worker = (node, healthy) -> node.equals("n0")
+                ? new WorkerReport(healthy.lane(), healthy.build(), false, null, 0, List.of(lack), 0)
+                : healthy;
+        rig.runUntil(() -> !rig.leaders.containsValue("n0"));
+        rig.run(120);
+        assertThat(rig.leaders).doesNotContainValue("n0");
+        rig.worker = (node, healthy) -> healthy;
+        rig.runUntil(() -> rig.leaders.containsValue("n0"));
     }
 
     @Test
