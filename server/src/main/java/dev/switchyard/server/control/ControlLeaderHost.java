@@ -116,7 +116,7 @@ final class ControlLeaderHost {
             if (objection != null) {
                 throw new RpcException(RpcException.Kind.DENIED, objection);
             }
-            lost.compare(view().position(), poll.has());
+            lost.compare(view().position(), poll.beat().member().name(), poll.has());
             Held call = new Held(poll.beat().member().name(), poll.has(), receivedMs, reply);
             if (view().isAheadOf(poll.has()) || asked.stream().anyMatch(status -> status.sinceMs() > receivedMs)) {
                 answer(call);
@@ -132,7 +132,7 @@ final class ControlLeaderHost {
     CompletableFuture<Bytes> execute(Bytes body) {
         if (lost.areCertain()) {
             return CompletableFuture.completedFuture(Methods.pack(Outcome.refused(LostDecisions.WARNING)));
-        } else if (lost.areSuspected()) {
+        } else if (lost.arePossible()) {
             throw notLeader();
         }
         Request request = Methods.unpack(body, Request.class);

@@ -2,6 +2,8 @@ package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.Change;
 import dev.switchyard.raft.Replica;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,12 +23,14 @@ final class LostDecisions {
     private volatile boolean suspected;
 
     private volatile boolean certain;
+    private final Set<String> compared = ConcurrentHashMap.newKeySet();
 
     LostDecisions(Replica replica) {
         this.replica = replica;
     }
 
-    void compare(View.Position own, View.Position nodes) {
+    void compare(View.Position own, String node, View.Position nodes) {
+
         if (!certain && (nodes.config() > own.config() || nodes.epoch() > own.epoch())) {
             suspected = true;
             replica.confirmLeading().thenRun(() -> {
@@ -34,10 +38,12 @@ final class LostDecisions {
                 LOG.error(WARNING);
             });
         }
+        compared.add(node);
     }
 
-    boolean areSuspected() {
-        return suspected;
+    /** A new leader waits for two nodes, since one may be its own, which has lost as much as it. */
+    boolean arePossible() {
+        return compared.size() < 2 || suspected;
     }
 
     boolean areCertain() {
@@ -45,7 +51,7 @@ final class LostDecisions {
     }
 
     boolean forbid(Change change) {
-        return suspected
+        return arePossible()
                 && !(change instanceof Change.Joined
                         || change instanceof Change.Moves
                         || change instanceof Change.Born);

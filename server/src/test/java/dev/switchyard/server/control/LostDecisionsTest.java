@@ -71,13 +71,19 @@ class LostDecisionsTest {
     }
 
     @Test
+    void aNewLeaderTakesNoCommandBeforeAnotherNodeHasSaidWhatItKnows() {
+        assertThatThrownBy(() -> host.execute(rollback())).hasMessageContaining("does not lead");
+    }
+
+    @Test
     void replicasAreLookedAfterButNoPlanGoesOn() {
         LostDecisions lost = new LostDecisions(replica);
         View.Position own = new View.Position(3, 0, 0, 2);
-        lost.compare(own, new View.Position(3, 9, 9, 2));
+        lost.compare(own, "n0", own);
+        lost.compare(own, "n1", new View.Position(3, 9, 9, 2));
         assertThat(lost.forbid(new Change.Finish(3))).isFalse();
 
-        lost.compare(own, new View.Position(3, 0, 0, 3));
+        lost.compare(own, "n2", new View.Position(3, 0, 0, 3));
         assertThat(lost.forbid(new Change.Finish(3))).isTrue();
         assertThat(lost.forbid(new Change.Born(1))).isFalse();
     }
