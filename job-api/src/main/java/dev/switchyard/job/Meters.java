@@ -41,7 +41,8 @@ public interface Meters {
     /**
      * Sets a key's level and dimensions, from the event's time until that key's next event. Zero ends it, and of events at
      * one time the smallest wins. The key becomes text as a {@link Meter#by dimension} does. With no key or no amount,
-     * no level changes.
+     * no level changes. Nor does it by a zero that comes of a missing {@link Event#value}: to tell, the job is run again
+     * with a value, and that run bills nothing.
      */
     default void setLevel(Meter meter, @Nullable Object key, @Nullable BigDecimal amount) {
         setLevel(meter, key, amount, null);

@@ -45,6 +45,9 @@ final class Runner implements Runnable {
 
     private record Order(Message message, List<Message> entries) {}
 
+    /** It differs for each run of the job, of which one event may have several. */
+    private record Place(long begun, @Nullable BlockReader block, int offset, int runs) {}
+
     private final WorkerMessages.Setup setup;
     private final RowBudget budget;
     private final Path scratch;
@@ -62,8 +65,7 @@ final class Runner implements Runnable {
     private long busyBeforeNanos;
 
     // The watchdog's own.
-    private long seenBegun;
-    private int seenOffset;
+    private @Nullable Place seen;
     private int stillFor;
 
     /** @param budget shared by all the worker's threads */
@@ -221,14 +223,15 @@ final class Runner implements Runnable {
         return busyBeforeNanos + (busy ? System.nanoTime() - changedAtNanos : 0);
     }
 
-    /** For the watchdog: for how many looks in a row the job has been in the same event, or the same {@code configure}. */
+    /** For the watchdog: for how many looks in a row the job has been in the same run, or the same {@code configure}. */
     int look() {
         Run run = running;
         BlockReader event = run == null ? null : run.computation.current();
-        int offset = event == null ? -1 : event.position();
-        stillFor = (offset >= 0 || configuring) && offset == seenOffset && begun.get() == seenBegun ? stillFor + 1 : 0;
-        seenOffset = offset;
-        seenBegun = begun.get();
+        Place place = event == null
+                ? new Place(begun.get(), null, 0, 0)
+                : new Place(begun.get(), event, event.position(), event.runsBegun());
+        stillFor = (event != null || configuring) && place.equals(seen) ? stillFor + 1 : 0;
+        seen = place;
         return stillFor;
     }
 

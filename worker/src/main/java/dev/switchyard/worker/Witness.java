@@ -3,6 +3,8 @@ package dev.switchyard.worker;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
@@ -26,6 +28,23 @@ final class Witness {
     /** Twice the mean number of events between checks, once there is no credit. */
     private static final int MOST_UNCHECKED = 2048;
 
+    /** Any further ones are sampled as one. */
+    private static final int MOST_TYPES = 32;
+
+    /** Each type of event is sampled by itself, so that a rare one does not hide among busy ones. */
+    private static final class Type {
+        long sinceSample;
+        long unchecked;
+        long sampledAt;
+
+        /** Lets its own share pass of so many events of all types, of which there have been that many so far. */
+        void letPass(int ofAll, long events) {
+            unchecked = ofAll * sinceSample / (events - sampledAt);
+            sinceSample = 0;
+            sampledAt = events;
+        }
+    }
+
     private final Job own;
     private final Consumer<IllegalStateException> onDifference;
     private final RandomGenerator random;
@@ -46,17 +65,22 @@ final class Witness {
     /** That job, but it throws on an event for which the witness adds anything else. */
     Job watching(Job billing) {
         return new Job() {
-            private int unchecked;
+            private final Map<String, Type> types = new HashMap<>();
+            private final Type others = new Type();
+            private long events;
 
             @Override
             public void process(Event event, Meters meters) {
-                if (unchecked > 0 || !inUse.tryLock()) {
-                    unchecked = Math.max(0, unchecked - 1);
+                Type type = types.size() < MOST_TYPES
+                        ? types.computeIfAbsent(event.meter(), first -> new Type())
+                        : types.getOrDefault(event.meter(), others);
+                events++;
+                if (++type.sinceSample <= type.unchecked || !inUse.tryLock()) {
                     billing.process(event, meters);
                     return;
                 }
                 try {
-                    unchecked = sample(billing, event, meters);
+                    type.letPass(sample(billing, event, meters), events);
                 } finally {
                     inUse.unlock();
                 }

@@ -10,9 +10,11 @@ import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.Meter;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.worker.Pipe.Kind;
 import dev.switchyard.worker.Pipe.Message;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -49,16 +51,34 @@ class RunnerTest {
                 .forEach(row -> meters.add(Meter.sum("cpu").by("id", event.id() + row), event.value()));
         Runner runner = opened(dir.resolve("missing"), () -> manyRows);
 
-        runner.submit(
-                new Message(Kind.MARK, 1, 0, Bytes.EMPTY),
-                IntStream.range(0, ParallelRunTest.LOG.size())
-                        .mapToObj(index -> new Message(Kind.ENTRY, 1, index, ParallelRunTest.LOG.get(index)))
-                        .toList());
+        compute(ParallelRunTest.LOG, runner);
 
         assertThat(stuckOrDone.join().kind()).isEqualTo(Kind.STUCK);
         WorkerReport.Stuck stuck = WorkerMessages.decodeStuck(stuckOrDone.join().body());
         assertThat(stuck.error()).contains("missing");
         assertThat(stuck.isOfTheMachine()).isTrue();
+    }
+
+    @Test
+    void eachOfTheWitnesssRunsHasTheWholeTimeLimit() {
+        CompletableFuture<Runner> runner = new CompletableFuture<>();
+        List<Boolean> looks = new ArrayList<>();
+        Job slow = (event, meters) ->
+                IntStream.range(0, Watchdog.HANG_AFTER_S).forEach(second -> looks.add(Watchdog.isHung(runner.join())));
+        runner.complete(opened(dir, () -> RunsOfOneEventTest.alwaysChecked(slow)));
+
+        compute(RunsOfOneEventTest.log("{}", ClusterVersion.NEWEST), runner.join());
+
+        assertThat(stuckOrDone.join().kind()).isEqualTo(Kind.MARK);
+        assertThat(looks).hasSize(3 * Watchdog.HANG_AFTER_S).containsOnly(false);
+    }
+
+    private static void compute(List<Bytes> log, Runner runner) {
+        runner.submit(
+                new Message(Kind.MARK, 1, 0, Bytes.EMPTY),
+                IntStream.range(0, log.size())
+                        .mapToObj(index -> new Message(Kind.ENTRY, 1, index, log.get(index)))
+                        .toList());
     }
 
     private Runner opened(Path scratch, Supplier<Job> jobs) {

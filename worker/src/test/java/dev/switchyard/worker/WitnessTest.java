@@ -160,6 +160,27 @@ class WitnessTest {
         assertThat(nanos.get() - loadingNanos).isBetween(10_000_000L, 100_000_000L);
     }
 
+    @Test
+    void aRareTypeOfEventIsCheckedOftenAmongBusyOnes() {
+        AtomicLong nanos = new AtomicLong();
+        List<String> checked = new ArrayList<>();
+        Job job = new Witness(
+                        (event, meters) -> checked.add(event.meter()),
+                        reported::add,
+                        new SplittableRandom(1),
+                        nanos::get)
+                .watching((event, meters) -> nanos.addAndGet(5_000_000));
+        Event busy = TestEvent.of("acme", "calls", 1);
+
+        for (int i = 1; i <= 10 * EVENTS; i++) {
+            job.process(i % 10_000 == 0 ? TestEvent.of("acme", "stop") : busy, REFUSES_EMPTY_NAMES);
+        }
+
+        assertThat(checked.stream().filter("stop"::equals).count() / 2)
+                .as("of 100")
+                .isBetween(30L, 70L);
+    }
+
     private void run(String mode) throws IOException {
         Path jar = Files.write(folder.resolve("job.jar"), JobPacker.pack(Varied.class));
         Job job = new JobLoader(jar.toString(), Map.of("mode", mode), reported::add).create();

@@ -44,6 +44,7 @@ public final class BlockReader {
     private int stretchStart;
     private int stretchEnd;
     private int at;
+    private int runs;
 
     /** Keeps the compiler from dropping the loads in {@link #prefetch}. */
     long touched;
@@ -307,6 +308,18 @@ public final class BlockReader {
 
     public @Nullable Object attribute(String name) {
         return rests().attributes(at).get(name);
+    }
+
+    /** Begins a run of a job, which gets none of the maps that an earlier one may have changed. */
+    public void beginRun() {
+        runs++;
+        if (rests != null) {
+            rests.forgetGiven();
+        }
+    }
+
+    public int runsBegun() {
+        return runs;
     }
 
     private RestReader rests() {

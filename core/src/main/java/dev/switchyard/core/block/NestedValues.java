@@ -17,4 +17,8 @@ final class NestedValues {
         Object earlier = given.putIfAbsent((long) piece << 32 | key, fresh);
         return earlier == null ? fresh : earlier;
     }
+
+    void forget() {
+        event = -1;
+    }
 }

@@ -97,6 +97,11 @@ final class RestReader {
         return out.putUtf8("}".repeat(unclosed)).bytes();
     }
 
+    void forgetGiven() {
+        nested.forget();
+        parsedEvent = -1;
+    }
+
     /** Every attribute beside the required ones. */
     Map<?, ?> attributes(int event) {
         if (isInPieces(event)) {

@@ -10,6 +10,7 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.job.Job;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
@@ -144,12 +145,15 @@ public final class Computation implements LogReader.Listener {
 
     private void compute(BlockReader events, boolean wereParked, int number, int count) {
         ComputationPart part = parts.get(number);
+        // A lane must make the same commit on any node. A correction is taken once, and should mend what older rules
+        // made.
+        int clusterVersion = task.audit() == null ? reader.routing().clusterVersion() : ClusterVersion.NEWEST;
         if (wereParked) {
-            part.compute(events, events.time().getEpochSecond(), number, count, spill);
+            part.compute(events, clusterVersion, events.time().getEpochSecond(), number, count, spill);
             return;
         }
         part.numberBy(events.seriesNames());
-        part.compute(events, reader.timeS(), number, count, spill);
+        part.compute(events, clusterVersion, reader.timeS(), number, count, spill);
     }
 
     @Override

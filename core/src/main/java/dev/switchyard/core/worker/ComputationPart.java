@@ -58,9 +58,9 @@ final class ComputationPart {
      *
      * @param usualS a time in the window that most of them have
      */
-    void compute(BlockReader event, long usualS, int part, int parts, @Nullable Spill spill) {
+    void compute(BlockReader event, int clusterVersion, long usualS, int part, int parts, @Nullable Spill spill) {
         OpenWindow usual = open(usualS);
-        EventView view = new EventView(event);
+        EventView view = new EventView(event, clusterVersion);
         MeterSink meters = new MeterSink(event, usual.tally, allowance);
         for (int found = event.nextStretch(); found > 0; found = event.nextStretch()) {
             chosen.choose(event, part, parts, found, usual);

@@ -1,20 +1,34 @@
 package dev.switchyard.core.worker;
 
 import dev.switchyard.core.block.BlockReader;
-import dev.switchyard.job.Event;
+import dev.switchyard.job.internal.LoggedEvent;
+import dev.switchyard.protocol.ClusterVersion;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Shows a job the event at which a reader stands. */
-final class EventView implements Event {
+final class EventView implements LoggedEvent {
     private final BlockReader reader;
+    private final int clusterVersion;
     private boolean readsNames;
     private boolean readsMeters;
 
-    EventView(BlockReader reader) {
+    /** @param clusterVersion whose rules hold for the reader's events */
+    EventView(BlockReader reader, int clusterVersion) {
         this.reader = reader;
+        this.clusterVersion = clusterVersion;
+    }
+
+    @Override
+    public void beginRun() {
+        reader.beginRun();
+    }
+
+    @Override
+    public boolean takesEveryZeroAsMissing() {
+        return clusterVersion < ClusterVersion.SECOND;
     }
 
     /** Whether the job has asked for any tenant's name. */

@@ -8,6 +8,7 @@ import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.BlockWriter;
 import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Json;
 import java.math.BigDecimal;
@@ -27,7 +28,7 @@ class EventViewTest {
         BlockReader reader = BlockReader.alone(
                 RandomEvents.block(new BlockWriter(RandomEvents.KEY), List.of(sample), true, new Fingerprints()));
         reader.next();
-        assertThat(new EventView(reader).data()).isEqualTo(Map.of(key, new BigDecimal(number)));
+        assertThat(new EventView(reader, ClusterVersion.NEWEST).data()).isEqualTo(Map.of(key, new BigDecimal(number)));
     }
 
     /** Jackson's hash of a long name only adds up its later bytes, so these collide under every seed. */
@@ -41,7 +42,7 @@ class EventViewTest {
                 RandomEvents.block(new BlockWriter(RandomEvents.KEY), List.of(sample), true, new Fingerprints()));
         reader.next();
 
-        assertThat(new EventView(reader).data()).hasSize(1_500);
+        assertThat(new EventView(reader, ClusterVersion.NEWEST).data()).hasSize(1_500);
         assertThat(Json.decode(Bytes.utf8(rest), JsonNode.class).get("data")).hasSize(1_500);
     }
 
@@ -53,7 +54,7 @@ class EventViewTest {
         BlockReader reader = BlockReader.alone(
                 RandomEvents.block(new BlockWriter(RandomEvents.KEY), List.of(sample), true, new Fingerprints()));
         reader.next();
-        assertThat(new EventView(reader).data())
+        assertThat(new EventView(reader, ClusterVersion.NEWEST).data())
                 .hasToString("{a\"}{=x\ty, \\={}, ={é=true, n=null}, l=[1, -2.50, {k=false}], e=1E+2, s=}");
     }
 
@@ -65,6 +66,7 @@ class EventViewTest {
                 RandomEvents.block(new BlockWriter(RandomEvents.KEY), List.of(sample), true, new Fingerprints()));
         reader.next();
 
-        assertThat(new EventView(reader).data()).isEqualTo(Map.of("é\uFFFD", BigDecimal.ONE, "k", "😀\\ud83d"));
+        assertThat(new EventView(reader, ClusterVersion.NEWEST).data())
+                .isEqualTo(Map.of("é\uFFFD", BigDecimal.ONE, "k", "😀\\ud83d"));
     }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,13 @@ import org.jspecify.annotations.Nullable;
 public final class JobCall implements Event, Meters {
     public static final String LATE_USE = "the job used an event or its meters after process had returned";
 
+    /** The second outlasts a free allowance, or rounding down to a larger unit. */
+    private static final List<BigDecimal> TRIAL_VALUES = List.of(BigDecimal.ONE, BigDecimal.valueOf(1 << 30));
+
+    /** A level that the job set to zero after it had read a missing value. */
+    private record Zero(
+            Meter meter, @Nullable String key, @Nullable Duration expires) {}
+
     private final Set<String> levels;
     private final List<String> unsetLevels;
     private final Event event;
@@ -28,6 +36,8 @@ public final class JobCall implements Event, Meters {
     private final Consumer<IllegalStateException> onLateUse;
     private boolean returned;
     private boolean readMissingValue;
+    private @Nullable BigDecimal trialValue;
+    private List<Zero> zeros = List.of();
 
     private JobCall(Set<String> levels, Event event, Meters meters, Consumer<IllegalStateException> onLateUse) {
         this.levels = levels;
@@ -41,15 +51,50 @@ public final class JobCall implements Event, Meters {
     public static void run(
             Job job, DeclaredLevels declared, Event event, Meters meters, Consumer<IllegalStateException> onLateUse) {
         JobCall call = new JobCall(declared.setBy(event), event, meters, onLateUse);
-        try {
-            job.process(call, call);
-        } finally {
-            call.end();
-        }
+        call.process(job);
         if (!call.unsetLevels.isEmpty()) {
             throw new IllegalStateException("the job did not set the level " + call.unsetLevels.get(0)
                     + " for this event, and a stop that it passes over would bill for ever;"
                     + " call setLevel with zero to bill nothing, or with null to leave the level as it is");
+        }
+        if (!call.zeros.isEmpty()) {
+            call.settleZeros(job);
+        }
+    }
+
+    private void process(Job job) {
+        if (event instanceof LoggedEvent logged) {
+            logged.beginRun();
+        }
+        try {
+            job.process(this, this);
+        } finally {
+            end();
+        }
+    }
+
+    /** A zero is a stop, unless the job would have set another amount had the event had a value. */
+    private void settleZeros(Job job) {
+        RunningLevels withValue = new RunningLevels();
+        Predicate<Zero> isMissing = zero -> withValue.include(zero.meter, zero.key);
+        for (BigDecimal value : TRIAL_VALUES) {
+            if (zeros.stream().allMatch(isMissing) || !takes(value, job, withValue)) {
+                break;
+            }
+        }
+        zeros.forEach(zero ->
+                meters.setLevel(zero.meter, zero.key, isMissing.test(zero) ? null : BigDecimal.ZERO, zero.expires));
+    }
+
+    /** Returns false if the job throws, as it may on a value that no sender gave. */
+    private boolean takes(BigDecimal value, Job job, Meters unbilled) {
+        JobCall trial = new JobCall(levels, event, unbilled, onLateUse);
+        trial.trialValue = value;
+        try {
+            trial.process(job);
+            return true;
+        } catch (RuntimeException refused) {
+            return false;
         }
     }
 
@@ -108,6 +153,9 @@ public final class JobCall implements Event, Meters {
     @Override
     public synchronized BigDecimal value() {
         BigDecimal value = event().value();
+        if (trialValue != null) {
+            return trialValue;
+        }
         readMissingValue = value.signum() == 0 && !event.hasValue();
         return value;
     }
@@ -161,6 +209,14 @@ public final class JobCall implements Event, Meters {
                     + ", so its levels() must name that, with the type " + event.meter());
         }
         unsetLevels.remove(meter.name());
-        open.setLevel(meter, key, unlessMissing(amount), expires);
+        BigDecimal known = unlessMissing(amount);
+        if (amount == null
+                || known != null
+                || (event instanceof LoggedEvent logged && logged.takesEveryZeroAsMissing())) {
+            open.setLevel(meter, key, known, expires);
+        } else {
+            zeros = zeros.isEmpty() ? new ArrayList<>() : zeros;
+            zeros.add(new Zero(meter, Labels.value(key), expires));
+        }
     }
 }

@@ -26,7 +26,8 @@ final class Additions implements Meters {
 
     static List<Addition> of(Job job, Event event) {
         Additions additions = new Additions(event);
-        JobCall.run(job, new DeclaredLevels(job), event, additions, thrownToTheJob -> {});
+        Event own = event instanceof TestEvent shared ? shared.copy() : event;
+        JobCall.run(job, new DeclaredLevels(job), own, additions, thrownToTheJob -> {});
         Rules.rowsOfOneEvent((int) additions.added.stream()
                 .map(each -> Arrays.asList(each.meter(), each.member()))
                 .distinct()

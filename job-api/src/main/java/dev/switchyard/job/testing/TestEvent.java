@@ -108,13 +108,18 @@ public final class TestEvent implements Event {
         return String.join("/", tenant, meter, source, id) + " " + data;
     }
 
+    /** With maps of its own, which a job may change. */
+    TestEvent copy() {
+        return changed(same -> {});
+    }
+
     private TestEvent changed(Consumer<TestEvent> change) {
         TestEvent copy = new TestEvent(tenant, meter);
         copy.source = source;
         copy.id = id;
         copy.time = time;
-        copy.data.putAll(data);
-        copy.attributes.putAll(attributes);
+        data.forEach((name, member) -> copy.data.put(name, asJson(member)));
+        attributes.forEach((name, attribute) -> copy.attributes.put(name, asJson(attribute)));
         change.accept(copy);
         return copy;
     }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -186,5 +187,64 @@ class JobTesterTest {
         Job job = (event, meters) -> meters.add("", 1);
         assertThatThrownBy(() -> JobTester.of(() -> job).run(TestEvent.of("a", "m")))
                 .hasMessageContaining("1 to 1024 bytes");
+    }
+
+    @Test
+    void aStopWithNoValueEndsItsLevelThoughTheJobHasReadThat() {
+        assertThat(billedAfterEventWithoutValue("stopped", value -> value)).isEqualByComparingTo("80");
+        assertThat(billedAfterEventWithoutValue("stopped", value -> {
+                    if (value.equals(BigDecimal.ONE)) {
+                        throw new IllegalArgumentException("no machine is so small");
+                    }
+                    return value;
+                }))
+                .isEqualByComparingTo("80");
+    }
+
+    @Test
+    void aZeroThatComesOfAMissingValueChangesNoLevel() {
+        assertThat(billedAfterEventWithoutValue("renamed", value -> value)).isEqualByComparingTo("800");
+        assertThat(billedAfterEventWithoutValue("renamed", BigDecimal.TEN::multiply))
+                .isEqualByComparingTo("8000");
+        assertThat(billedAfterEventWithoutValue("renamed", value -> value.divideToIntegralValue(new BigDecimal(4))))
+                .isEqualByComparingTo("200");
+    }
+
+    /** Over 100 s of a machine with 8 vCPUs, whose second event comes after 10 s. */
+    private static BigDecimal billedAfterEventWithoutValue(String state, UnaryOperator<BigDecimal> price) {
+        Job job = new Job() {
+            @Override
+            public Set<LevelSource> levels() {
+                return Set.of(new LevelSource("vcpus", "vm", "source, value"));
+            }
+
+            @Override
+            public void process(Event event, Meters meters) {
+                BigDecimal amount = price.apply(event.value());
+                boolean stopped = "stopped".equals(event.data().get("state"));
+                meters.setLevel(Meter.level("vcpus"), event.source(), stopped ? BigDecimal.ZERO : amount);
+            }
+        };
+        return JobTester.of(() -> job)
+                .runUntil(
+                        Instant.ofEpochSecond(100),
+                        TestEvent.of("a", "vm", 8),
+                        TestEvent.of("a", "vm").withData("state", state).withTime(Instant.ofEpochSecond(10)))
+                .get(0)
+                .value();
+    }
+
+    @Test
+    void aJobMayChangeTheMapsOfItsEvent() {
+        Job job = (event, meters) -> {
+            meters.add((BigDecimal) ((Map<?, ?>) event.data().get("usage")).remove("cached"));
+            meters.add((BigDecimal) ((Map<?, ?>) event.attribute("fees")).remove("flat"));
+        };
+
+        assertThat(JobTester.of(() -> job)
+                        .run(TestEvent.of("a", "m")
+                                .withData("usage", Map.of("cached", 9))
+                                .withAttribute("fees", Map.of("flat", 1))))
+                .containsExactly(MeterTotal.of("a", "m", 2, "10"));
     }
 }
