@@ -12,6 +12,7 @@ import dev.switchyard.raft.host.RatisHost;
 import dev.switchyard.server.api.HttpApi;
 import dev.switchyard.server.api.reads.AdjustedRowsRoute;
 import dev.switchyard.server.api.reads.AdjustmentsRoute;
+import dev.switchyard.server.api.reads.AmbiguousKeys;
 import dev.switchyard.server.api.reads.ReadServices;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.archive.ArchiveReplays;
@@ -85,6 +86,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -140,6 +142,7 @@ public final class Node implements AutoCloseable {
         watcher.every(1000, gauge::look);
         WarmUp warmUp = new WarmUp();
         LastingFailures failures = new LastingFailures(Loop::nowMs);
+        AmbiguousKeys ambiguousKeys = new AmbiguousKeys(Loop::nowMs);
 
         Supplier<Vitals> vitals = () -> new Vitals(
                 disk.report(),
@@ -148,7 +151,8 @@ public final class Node implements AutoCloseable {
                 gauge.strain(),
                 warmUp.isRunning(),
                 budget.limitsReached(),
-                failures.report(),
+                Stream.concat(failures.report().stream(), ambiguousKeys.report().stream())
+                        .toList(),
                 workers.unrecordedLateUses(),
                 tls == null ? null : tls.expires());
         ControlPlane control =
@@ -259,8 +263,8 @@ public final class Node implements AutoCloseable {
         DiskRowFiles replyFiles = keep(new DiskRowFiles(config.data().resolve("replies"), null, Loop::nowMs));
         watcher.every(1000, replyFiles::sweep);
         DiskLevelCheckpoints levels = new DiskLevelCheckpoints(config.data().resolve("levels"));
-        RowReads reads = keep(new RowReads(
-                new ReadServices(ledger, settings, levels, replyFiles, budget.account(MemoryBudget.Use.REPLIES))));
+        RowReads reads = keep(new RowReads(new ReadServices(
+                ledger, settings, levels, replyFiles, budget.account(MemoryBudget.Use.REPLIES), ambiguousKeys)));
         HttpApi.Services services = new HttpApi.Services(
                 config.self().name(),
                 settings,

@@ -57,8 +57,9 @@ class RunsOfOneEventTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 1", "2, 0"})
-    void aStopWithNoValueCountsFromTheSecondClusterVersionOn(int clusterVersion, long withoutValue) {
+    @CsvSource({"1, false, 1", "2, false, 0", "1, true, 0"})
+    void aStopWithNoValueCountsFromTheSecondClusterVersionOnAndInAnyBackfill(
+            int clusterVersion, boolean backfill, long withoutValue) {
         Job stops = new Job() {
             @Override
             public Set<LevelSource> levels() {
@@ -75,7 +76,7 @@ class RunsOfOneEventTest {
             }
         };
 
-        assertThat(rowOf(stops, log("{\"data\":{\"stopped\":true}}", clusterVersion))
+        assertThat(rowOf(stops, log("{\"data\":{\"stopped\":true}}", clusterVersion, backfill))
                         .withoutValue())
                 .isEqualTo(withoutValue);
     }
@@ -103,12 +104,16 @@ class RunsOfOneEventTest {
 
     /** Its one event has no value. */
     static List<Bytes> log(String rest, int clusterVersion) {
+        return log(rest, clusterVersion, false);
+    }
+
+    private static List<Bytes> log(String rest, int clusterVersion, boolean backfill) {
         BlockWriter writer = new BlockWriter(new IdentityKey(1, 2));
         List<Epoch> epochs = Timeline.founding("v1", false)
                 .withClusterVersion(clusterVersion, ParallelRunTest.SETTINGS)
                 .routing()
                 .epochs();
-        Bytes first = batch(0, new Advance(0, 0, epochs, new long[] {START_S}), writer);
+        Bytes first = batch(0, new Advance(0, 0, epochs, backfill ? new long[0] : new long[] {START_S}), writer);
         Encoder out = new Encoder();
         EventFormat.write(
                 out,
@@ -125,7 +130,7 @@ class RunsOfOneEventTest {
         return List.of(
                 new PartitionEntry.Barrier(0).encode(),
                 first,
-                batch(1, new Advance(START_S, 2, List.of(), new long[] {START_S + 10}), writer));
+                batch(1, new Advance(backfill ? 0 : START_S, 2, List.of(), new long[] {START_S + 10}), writer));
     }
 
     private static Bytes batch(int number, Advance advance, BlockWriter events) {

@@ -48,6 +48,22 @@ public final class EndingLevels {
                         + " or run `rollback --recompute`, or roll back and wait until its windows have sealed";
     }
 
+    /** Why a ramp's base cannot take a build that defines these; empty if it can. The ramp was allowed without the new ones. */
+    static Optional<String> objectionOfRamp(ControlState state, String version, List<String> meters) {
+        Ramp ramp = state.config.ramp();
+        if (ramp == null || !ramp.from().equals(version) || !(ramp.unfinished() || ramp.livePlan() != null)) {
+            return Optional.empty();
+        }
+        Routing routing = state.timeline.routing();
+        return meters.stream()
+                .filter(meter -> !routing.levelsOf(version).contains(meter)
+                        && !routing.levelsOf(ramp.candidate()).contains(meter))
+                .findFirst()
+                .map(meter ->
+                        "it adds the level %s, which would end with each step of the ramp to %s; first patch %s to define it too, or roll back"
+                                .formatted(meter, ramp.candidate(), ramp.candidate()));
+    }
+
     /**
      * Why the build cannot be taken, since it or another would miss some stops; empty if it can. A definition that has set no
      * level and no longer can, such as a slip that shadowing showed, does not bind the name.

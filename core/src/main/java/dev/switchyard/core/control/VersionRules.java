@@ -155,6 +155,7 @@ final class VersionRules {
         String error = loaded.error() != null
                 ? loaded.error()
                 : EndingLevels.objectionToSources(routing, state.config, levels)
+                        .or(() -> EndingLevels.objectionOfRamp(state, version.name(), levels.meters()))
                         .orElse(EndingLevels.objectionToPatch(state, version.name(), levels.meters()));
         if (error == null) {
             state.config = state.config.withVersion(new JobVersion(version.name(), build, Stage.DEPLOYED, null));

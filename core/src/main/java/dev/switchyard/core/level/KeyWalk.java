@@ -1,11 +1,14 @@
 package dev.switchyard.core.level;
 
+import dev.switchyard.protocol.EventFormat;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BinaryOperator;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one key after another through time, for the plain or the adjusted totals. Each size of window has its own level. */
@@ -14,8 +17,12 @@ final class KeyWalk {
         void bill(Step level, long fromNanos, long untilNanos);
     }
 
+    private record Unsure(Ambiguity why, Step winner) {}
+
     private final Step.Totals totals;
     private final Biller biller;
+    private final BiConsumer<Ambiguity, Step> onAmbiguity;
+    private final long spanFromNanos;
     private final List<Long> sizesS;
     private final long[] boundariesS;
     /** For each boundary, the size that is billed from there on. */
@@ -29,10 +36,15 @@ final class KeyWalk {
     private long checkpointNanos;
     private int passed;
     private long nowNanos;
+
+    /** Of the key's latest steps. */
+    private @Nullable Unsure unsure;
     /** For each boundary, the largest windows' level there. */
     private final @Nullable Step[] held;
 
-    KeyWalk(LevelSpan span, Step.Totals totals, Biller biller) {
+    KeyWalk(LevelSpan span, Step.Totals totals, Biller biller, BiConsumer<Ambiguity, Step> onAmbiguity) {
+        this.onAmbiguity = onAmbiguity;
+        spanFromNanos = LevelSpan.nanos(span.fromS());
         this.totals = totals;
         this.biller = biller;
         sizesS = span.sizesS();
@@ -54,20 +66,35 @@ final class KeyWalk {
     /** All of the key's steps at its next time, in order. */
     void take(List<Step> steps) {
         long timeNanos = steps.get(0).timeNanos();
+        reportUnsureUntil(timeNanos);
         moveTo(timeNanos);
         for (int size = 0; size < levels.length; size++) {
             Step winner = winner(steps, size);
             if (winner != null) {
-                set(
-                        size,
-                        Objects.requireNonNull(winner.amount()).signum() == 0 ? null : winner,
-                        Math.max(timeNanos, checkpointNanos));
+                boolean stops = Objects.requireNonNull(winner.amount()).signum() == 0;
+                if (winner.ofSeveral()) {
+                    unsure = new Unsure(Ambiguity.SAME_TIME, winner);
+                } else if (!stops && undefined.get(size).awaitsPatch(winner)) {
+                    unsure = new Unsure(Ambiguity.BEFORE_PATCH, winner);
+                }
+                set(size, stops ? null : winner, Math.max(timeNanos, checkpointNanos));
             }
         }
     }
 
     void end() {
+        reportUnsureUntil(Long.MAX_VALUE);
         moveTo(Long.MAX_VALUE);
+    }
+
+    /** The key's next event settles it, if that comes within a second or before the span. */
+    private void reportUnsureUntil(long nextNanos) {
+        if (unsure != null
+                && nextNanos > spanFromNanos
+                && nextNanos - EventFormat.NANOS_PER_SECOND > unsure.winner.timeNanos()) {
+            onAmbiguity.accept(unsure.why, unsure.winner);
+        }
+        unsure = null;
     }
 
     /** After the end: the level that held at the span's opening or closing, if any did. */
@@ -81,16 +108,25 @@ final class KeyWalk {
             Step only = steps.get(0);
             return counts(only, size) && only.amount() != null ? only : null;
         }
-        Map<Object, Step> byRow = new HashMap<>();
+        Map<Object, List<Step>> byRow = new HashMap<>();
         for (Step step : steps) {
             if (counts(step, size) && step.replaces()) {
                 byRow.remove(step.rowName());
             }
             if (counts(step, size) && step.amount() != null) {
-                byRow.merge(step.rowName(), step, BinaryOperator.minBy(Step.TIES));
+                byRow.computeIfAbsent(step.rowName(), first -> new ArrayList<>())
+                        .add(step);
             }
         }
-        return byRow.values().stream().min(Step.TIES).orElse(null);
+        List<Step> standing = byRow.values().stream().flatMap(List::stream).toList();
+        if (standing.isEmpty()) {
+            return null;
+        }
+        Step winner = Collections.min(standing, Step.TIES);
+        if (Step.AMOUNTS.compare(winner, Collections.max(standing, Step.AMOUNTS)) != 0) {
+            unsure = new Unsure(Ambiguity.SAME_TIME, winner);
+        }
+        return winner;
     }
 
     private boolean counts(Step step, int size) {
@@ -119,7 +155,7 @@ final class KeyWalk {
         levels[size] = level;
         if (level != null) {
             endsNanos[size] =
-                    Math.min(level.expiresAtNanos(), undefined.get(size).firstFrom(fromNanos));
+                    Math.min(level.expiresAtNanos(), undefined.get(size).endOf(level, fromNanos));
         }
     }
 

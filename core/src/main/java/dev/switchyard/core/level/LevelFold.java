@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntToLongFunction;
+import java.util.function.Supplier;
 
 /** Makes level times seconds of sorted {@link Steps}. It holds one key at a time, so a tenant may have any number. */
 public final class LevelFold {
@@ -27,6 +28,9 @@ public final class LevelFold {
 
         /** How many keys a tenant had, at the checkpoint or since. */
         void count(String tenant, long keys);
+
+        /** Hears, in words for an operator, of a key whose events leave its adjusted level open to doubt. */
+        void ambiguous(Supplier<String> words);
     }
 
     /** Takes the levels that hold at the span's {@linkplain LevelSpan#openingS opening} or closing, for a checkpoint. */
@@ -67,7 +71,12 @@ public final class LevelFold {
                     (level, startNanos, endNanos) -> byDimensions
                             .computeIfAbsent(
                                     Step.view(level.dimensions()), first -> new Integral(fromNanos, cellNanos, cells))
-                            .add(Objects.requireNonNull(level.amount()), startNanos, endNanos));
+                            .add(Objects.requireNonNull(level.amount()), startNanos, endNanos),
+                    (why, winner) -> {
+                        if (isAdjusted) {
+                            receiver.ambiguous(() -> why.describe(text(tenant), winner));
+                        }
+                    });
         }
 
         void begin(Bytes meter) {
@@ -214,7 +223,7 @@ public final class LevelFold {
         return !Arrays.equals(one.array(), one.offset(), one.end(), other.array(), other.offset(), other.end());
     }
 
-    private static String text(Bytes bytes) {
+    static String text(Bytes bytes) {
         return new String(bytes.array(), bytes.offset(), bytes.length(), UTF_8);
     }
 }

@@ -265,7 +265,10 @@ public final class LevelHistory {
     }
 
     private Stream<Speaker> speakersOf(LevelQuery.Part part, Selection rows, long sinceS) {
-        return Stream.concat(ownersOf(part, rows, sinceS).stream(), restatersOf(part, rows));
+        Stream<Speaker> beforePatches =
+                owners.stream().flatMap(era -> era.beforePatches(part, LevelQuery.bucketsOf(rows)));
+        return Stream.of(ownersOf(part, rows, sinceS).stream(), restatersOf(part, rows), beforePatches)
+                .flatMap(some -> some);
     }
 
     /** One window stands for all before {@code sinceS}, which only backfills from before the founding can be in. */

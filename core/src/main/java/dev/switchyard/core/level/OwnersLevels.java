@@ -1,16 +1,21 @@
 package dev.switchyard.core.level;
 
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.DefinedLevels;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /** One cluster's {@link DefinedLevels}, and the times at which they can change. */
 final class OwnersLevels {
@@ -31,9 +36,51 @@ final class OwnersLevels {
             LevelMeters build = epoch.levels();
             long fromS =
                     build != null ? build.fromS() : firstReplacedS(Objects.requireNonNull(epoch.order()), firstWindowS);
-            sinceS = Math.min(sinceS, Math.max(firstWindowS, fromS));
+            sinceS = Math.min(sinceS, Math.max(firstWindowS, addsLevels(epoch) ? earliestLateS(fromS) : fromS));
         }
         return sinceS;
+    }
+
+    /** The time before each patch that gave an owner new levels, for the buckets that it had throughout. */
+    Stream<Speaker> beforePatches(LevelQuery.Part part, BucketSet wanted) {
+        WindowRun run = part.windows();
+        Stream.Builder<Speaker> found = Stream.builder();
+        defined.changes().stream().filter(this::addsLevels).forEach(epoch -> {
+            LevelMeters build = Objects.requireNonNull(epoch.levels());
+            long firstS = earliestLateS(build.fromS());
+            BucketSet owned = wanted;
+            for (long untilS = build.fromS(); untilS > firstS && !owned.isEmpty(); ) {
+                Epoch owners =
+                        routing.at(Window.containing(run.sizeS(), untilS - 1).startS());
+                owned = owned.intersection(owners.buckets(Lane.owner(build.version())));
+                untilS = Math.max(
+                        firstS,
+                        Window.containing(run.sizeS(), owners.effectiveFromS() - 1)
+                                .endS());
+                found.add(new Speaker(
+                        part.asSizeS(), untilS, build.fromS(), owned, null, List.of(), false, build.meters()));
+            }
+        });
+        return found.build().filter(before -> before.fromS() < run.toS() && run.fromS() <= before.untilS());
+    }
+
+    /** After a patch by release 0.5, spans have sealed without its late starts, and so must stay. */
+    private boolean addsLevels(Epoch epoch) {
+        LevelMeters build = epoch.levels();
+        if (build == null || build.fromS() == 0 || epoch.clusterVersion() < ClusterVersion.SECOND) {
+            return false;
+        }
+        Routing before = new Routing(routing.epochs().stream()
+                .takeWhile(earlier -> earlier.number() < epoch.number())
+                .toList());
+        return !before.levelsOf(build.version()).containsAll(build.meters())
+                && before.epochs().stream().anyMatch(earlier -> earlier.owners().containsKey(build.version()));
+    }
+
+    /** No event that is accepted after the patch has an earlier time. */
+    private long earliestLateS(long patchedS) {
+        return Window.containing(settings.smallestS(), patchedS - LevelHistory.sealDelayS(settings))
+                .startS();
     }
 
     /** Each version's windows seal in order, so the recompute found all sealed that its slowest had let seal. */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param tenant null for all in the buckets
  * @param restates whether it speaks only in the adjusted totals
+ * @param awaited null, unless all it says is that a patch defines these levels as it ends. That build gets its late events.
  */
 public record Speaker(
         long sizeS,
@@ -19,7 +20,19 @@ public record Speaker(
         BucketSet buckets,
         @Nullable String tenant,
         List<String> meters,
-        boolean restates) {
+        boolean restates,
+        @Nullable List<String> awaited) {
+    public Speaker(
+            long sizeS,
+            long fromS,
+            long untilS,
+            BucketSet buckets,
+            @Nullable String tenant,
+            List<String> meters,
+            boolean restates) {
+        this(sizeS, fromS, untilS, buckets, tenant, meters, restates, null);
+    }
+
     /** Those for which it speaks at least in part. */
     Cells cells() {
         return Cells.overlapping(
@@ -27,6 +40,6 @@ public record Speaker(
     }
 
     Speaker until(long laterS) {
-        return new Speaker(sizeS, fromS, laterS, buckets, tenant, meters, restates);
+        return new Speaker(sizeS, fromS, laterS, buckets, tenant, meters, restates, awaited);
     }
 }

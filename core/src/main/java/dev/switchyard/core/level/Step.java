@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param size its window's place among the cluster's sizes
  * @param replaces whether it is a restatement's, which takes the place of the same row's earlier amounts
+ * @param ofSeveral whether it is a stop whose row has merged several events, of which it keeps only the smallest amount
  * @param amount null where a restatement has removed the row
  */
 record Step(
@@ -30,6 +31,7 @@ record Step(
         int size,
         Totals totals,
         boolean replaces,
+        boolean ofSeveral,
         long expiresAtNanos,
         Bytes dimensions,
         @Nullable BigDecimal amount) {
@@ -40,12 +42,15 @@ record Step(
         ADJUSTED
     }
 
+    static final Comparator<Step> AMOUNTS = Comparator.comparing(step -> Objects.requireNonNull(step.amount));
+
     /** Of one key's steps at one time, the first in this order holds. */
-    static final Comparator<Step> TIES = Comparator.comparing((Step step) -> Objects.requireNonNull(step.amount))
-            .thenComparingLong(Step::expiresAtNanos)
-            .thenComparing(step -> view(step.dimensions));
+    static final Comparator<Step> TIES =
+            AMOUNTS.thenComparingLong(Step::expiresAtNanos).thenComparing(step -> view(step.dimensions));
 
     private static final List<Totals> TOTALS = List.of(Totals.values());
+    private static final int REPLACES = 1;
+    private static final int OF_SEVERAL = 2;
 
     static Step of(RowReader row, LevelChange change, int size, Totals totals) {
         long lastingNanos = change.expiresS() * EventFormat.NANOS_PER_SECOND;
@@ -57,6 +62,9 @@ record Step(
                 size,
                 totals,
                 row.state().replaces(),
+                row.count() > 1
+                        && !row.sum().isAbsent()
+                        && row.sum().toBigDecimal().signum() == 0,
                 expires ? change.timeNanos() + lastingNanos : Long.MAX_VALUE,
                 change.dimensions(),
                 row.sum().isAbsent() ? null : row.sum().toBigDecimal());
@@ -64,7 +72,7 @@ record Step(
 
     /** For a checkpoint, just before which it is made again. */
     Step carriedTo(long checkpointNanos, Totals in) {
-        return new Step(meter, key, checkpointNanos - 1, size, in, false, expiresAtNanos, dimensions, amount);
+        return new Step(meter, key, checkpointNanos - 1, size, in, false, false, expiresAtNanos, dimensions, amount);
     }
 
     /** Two with the same one, and the same key, time and size, are of one stored row. */
@@ -92,7 +100,9 @@ record Step(
                 .putBytes(dimensions);
         (amount == null ? new Amount().setAbsent() : new Amount().set(amount)).write(name);
         // The last byte is small, so that it passes for a plain sum's name.
-        name.putByte(size).putByte(TOTALS.indexOf(totals)).putBoolean(replaces);
+        name.putByte(size)
+                .putByte(TOTALS.indexOf(totals))
+                .putByte((replaces ? REPLACES : 0) | (ofSeveral ? OF_SEVERAL : 0));
         new Amount()
                 .setAbsent()
                 .write(out.putBytes(tenant).putBytes(name.bytes()).putVarint(1));
@@ -108,13 +118,17 @@ record Step(
         Bytes dimensions = in.getBytes();
         Amount amount = new Amount();
         amount.read(in);
+        int size = in.getByte();
+        Totals totals = TOTALS.get(in.getByte());
+        int flags = in.getByte();
         return new Step(
                 meter,
                 key,
                 timeNanos,
-                in.getByte(),
-                TOTALS.get(in.getByte()),
-                in.getBoolean(),
+                size,
+                totals,
+                (flags & REPLACES) != 0,
+                (flags & OF_SEVERAL) != 0,
                 lastingNanos == 0 ? Long.MAX_VALUE : timeNanos + lastingNanos,
                 dimensions,
                 amount.isAbsent() ? null : amount.toBigDecimal());

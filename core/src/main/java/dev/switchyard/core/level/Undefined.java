@@ -13,10 +13,18 @@ final class Undefined {
     /** Ascending. The level is defined from each even one until the next. */
     private final long[] edgesNanos;
 
+    private final List<Speaker> beforePatches = new ArrayList<>();
+
     /** @param speakers those of the tenant and the size */
     Undefined(List<Speaker> speakers, String meter) {
         NavigableMap<Long, Boolean> definedFromS = new TreeMap<>(Map.of(Long.MIN_VALUE, false));
         for (Speaker speaker : speakers) {
+            if (speaker.awaited() != null) {
+                if (speaker.awaited().contains(meter)) {
+                    beforePatches.add(speaker);
+                }
+                continue;
+            }
             definedFromS.put(
                     speaker.untilS(),
                     Objects.requireNonNull(definedFromS.floorEntry(speaker.untilS()))
@@ -33,8 +41,32 @@ final class Undefined {
         edgesNanos = edgesS.stream().mapToLong(LevelSpan::nanos).toArray();
     }
 
-    /** The first of them that is not before this time. */
-    long firstFrom(long timeNanos) {
+    /**
+     * The first of them, from a time on, that ends a level. One that a late event has set just before the patch that
+     * defines it waits for that.
+     */
+    long endOf(Step level, long fromNanos) {
+        return firstFrom(Math.max(fromNanos, definedAtNanos(level)));
+    }
+
+    boolean awaitsPatch(Step level) {
+        return definedAtNanos(level) > level.timeNanos();
+    }
+
+    private long definedAtNanos(Step level) {
+        long setNanos = level.timeNanos();
+        for (Speaker before : beforePatches) {
+            long patchNanos = LevelSpan.nanos(before.untilS());
+            if (LevelSpan.nanos(before.fromS()) <= setNanos
+                    && setNanos < patchNanos
+                    && firstFrom(setNanos) == setNanos) {
+                return patchNanos;
+            }
+        }
+        return setNanos;
+    }
+
+    private long firstFrom(long timeNanos) {
         int found = Arrays.binarySearch(edgesNanos, timeNanos);
         int passed = found >= 0 ? found + 1 : -found - 1;
         return passed % 2 == 0 ? timeNanos : edgesNanos[passed];

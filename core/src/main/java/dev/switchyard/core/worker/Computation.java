@@ -147,13 +147,19 @@ public final class Computation implements LogReader.Listener {
         ComputationPart part = parts.get(number);
         // A lane must make the same commit on any node. A correction is taken once, and should mend what older rules
         // made.
-        int clusterVersion = task.audit() == null ? reader.routing().clusterVersion() : ClusterVersion.NEWEST;
+        int clusterVersion =
+                isCorrection() ? ClusterVersion.NEWEST : reader.routing().clusterVersion();
         if (wereParked) {
             part.compute(events, clusterVersion, events.time().getEpochSecond(), number, count, spill);
             return;
         }
         part.numberBy(events.seriesNames());
         part.compute(events, clusterVersion, reader.timeS(), number, count, spill);
+    }
+
+    /** Only the little log of a backfill has events before its first tick. */
+    private boolean isCorrection() {
+        return task.audit() != null || reader.timeS() == 0;
     }
 
     @Override

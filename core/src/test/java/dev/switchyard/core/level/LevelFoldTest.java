@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ class LevelFoldTest {
 
     private final List<Change> changes = new ArrayList<>();
     private final List<Speaker> speakers = new ArrayList<>();
+    private final List<String> ambiguous = new ArrayList<>();
     private long checkpointS = -1000;
     private Bytes checkpoint = Bytes.EMPTY;
     private ToLongFunction<LevelSpan> carryTime = LevelSpan::openingS;
@@ -143,6 +145,32 @@ class LevelFoldTest {
         }
     }
 
+    @Test
+    void aLateStartWaitsForThePatchThatDefinesItButNoOlderLevelDoes() {
+        speak(200, 450);
+        SIZES_S.forEach(sizeS ->
+                speakers.add(new Speaker(sizeS, 150, 450, BucketSet.ALL, null, List.of(), false, List.of("vcpus"))));
+        set("older", 160, "us", "1", NEVER);
+        set("late", 290, "eu", "2", NEVER);
+
+        for (long fromS = 200; fromS < 600; fromS += 100) {
+            assertThat(bill(fromS + 90, fromS + 100)).isEqualTo(Map.of("eu", "20"));
+            startFromCarried();
+        }
+    }
+
+    @Test
+    void differentAmountsAtOneTimeAreNamedAndEqualOnesAreNot() {
+        set("resized", 5, "eu", "4", NEVER);
+        set("resized", 5, "us", "8", NEVER);
+        set("twice", 5, "eu", "4", NEVER);
+        set("twice", 5, "us", "4", NEVER);
+
+        bill(0, 100);
+
+        assertThat(ambiguous).singleElement().asString().contains("'resized'", "'acme'", "00:00:05Z");
+    }
+
     private void startFromCarried() {
         checkpoint = carried;
         checkpointS = carriedToS;
@@ -175,6 +203,7 @@ class LevelFoldTest {
     private Map<String, String> bill(long fromS, long toS) {
         Map<Boolean, Encoder> billed = Map.of(false, new Encoder(), true, new Encoder());
         Encoder held = new Encoder();
+        ambiguous.clear();
         LevelSpan span = new LevelSpan(WindowRun.tiles(fromS, toS, SIZES_S), SIZES_S);
         carriedToS = carryTime.applyAsLong(span);
         LevelFold.Carrier carrier = new LevelFold.Carrier() {
@@ -199,6 +228,11 @@ class LevelFoldTest {
 
                         @Override
                         public void count(String tenant, long keys) {}
+
+                        @Override
+                        public void ambiguous(Supplier<String> words) {
+                            ambiguous.add(words.get());
+                        }
                     })
                     .run(steps, bucket -> checkpointS, List.of(carrier));
         }

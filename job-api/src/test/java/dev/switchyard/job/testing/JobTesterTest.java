@@ -193,7 +193,7 @@ class JobTesterTest {
     void aStopWithNoValueEndsItsLevelThoughTheJobHasReadThat() {
         assertThat(billedAfterEventWithoutValue("stopped", value -> value)).isEqualByComparingTo("80");
         assertThat(billedAfterEventWithoutValue("stopped", value -> {
-                    if (value.equals(BigDecimal.ONE)) {
+                    if (value.compareTo(BigDecimal.ONE) == 0) {
                         throw new IllegalArgumentException("no machine is so small");
                     }
                     return value;

@@ -54,12 +54,14 @@ final class FakeNode implements AutoCloseable {
     final HttpApi api;
     final HeapFiles files = new HeapFiles();
     final MemoryBudget memory = new MemoryBudget(64 << 20, System::currentTimeMillis);
+    final AmbiguousKeys ambiguousKeys = new AmbiguousKeys(() -> 0);
     final RowReads reads = new RowReads(new ReadServices(
             fake(LedgerClient.class),
             SETTINGS,
             new HeapCheckpoints(),
             files,
-            memory.account(MemoryBudget.Use.REPLIES)));
+            memory.account(MemoryBudget.Use.REPLIES),
+            ambiguousKeys));
     final Turnstile turnstile = new Turnstile(64 << 20, () -> Pressure.NONE);
     final int port;
     final SenderLoops senders = new SenderLoops(0);

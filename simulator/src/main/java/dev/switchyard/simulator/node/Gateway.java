@@ -12,6 +12,7 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.api.reads.AdjustedRowsRoute;
+import dev.switchyard.server.api.reads.AmbiguousKeys;
 import dev.switchyard.server.api.reads.ReadServices;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.api.reads.UsageRoute;
@@ -75,7 +76,8 @@ final class Gateway {
                         settings,
                         new HeapCheckpoints(),
                         new HeapFiles(),
-                        new MemoryBudget(4L << 30, world::nowMs).account(MemoryBudget.Use.REPLIES)),
+                        new MemoryBudget(4L << 30, world::nowMs).account(MemoryBudget.Use.REPLIES),
+                        new AmbiguousKeys(world::nowMs)),
                 readers);
         RemoteRestating restating = new RemoteRestating(
                 settings, link(), ledger, calls, atOnce, world.oneOf(LIMITS), new RemoteRestating.Caller() {

@@ -121,6 +121,30 @@ class EndingLevelsTest {
         assertThat(rig.state.config().keptBuilds()).isEqualTo(Map.of(Build.lastId("v20"), withLevels));
     }
 
+    @Test
+    void theBaseOfARampGetsNoLevelThatItsCandidateLacks() {
+        rig.done(plan("vcpus"));
+        rig.worker = (node, well) -> new WorkerReport(
+                well.lane(),
+                well.build(),
+                true,
+                null,
+                0,
+                List.of(),
+                0,
+                well.build().equals("v1-b0")
+                        ? List.of()
+                        : List.of(
+                                new LevelSource("vcpus", "vm", "id, value"),
+                                new LevelSource("disks", "disk", "id, value")));
+        Command patchOfBase = new Command.Patch("v2", null, Map.of("scale", "2"), null);
+
+        assertThat(rig.refused(patchOfBase)).contains("adds the level disks", "first patch v1");
+
+        rig.done(new Command.Patch("v1", null, Map.of("scale", "2"), null));
+        rig.done(patchOfBase);
+    }
+
     private static Command.RampStart plan(String... expected) {
         return new Command.RampStart(
                 "v1", List.of(100.0), 60L, Command.By.BUCKETS, false, 0, List.of(expected), List.of(), List.of());

@@ -36,11 +36,22 @@ final class LevelRead implements AutoCloseable {
     private final Executor threads;
     private final LevelSpan span;
     private final Steps steps;
+    private final LevelNotes notes;
+
+    /** Those of the span, and the earlier ones that share a largest window with it. */
+    private final List<WindowRead> near = new ArrayList<>();
 
     /** No checkpoint may be later: a window from then on has not sealed, or its rows are not among the steps. */
     private long sealedUntilS;
 
-    LevelRead(ReadServices node, WantedLevels wanted, Selection rows, long limitBytes, Executor threads) {
+    LevelRead(
+            ReadServices node,
+            WantedLevels wanted,
+            Selection rows,
+            long limitBytes,
+            Executor threads,
+            LevelNotes notes) {
+        this.notes = notes;
         this.node = node;
         this.wanted = wanted;
         this.rows = rows;
@@ -62,6 +73,8 @@ final class LevelRead implements AutoCloseable {
                 || windows.stream().anyMatch(window -> window.rows().header() == null)) {
             return CompletableFuture.completedFuture(null);
         }
+        notes.dependOn(windows);
+        near.addAll(windows);
         boolean sealed = windows.stream().allMatch(LevelRead::isSealed);
         sealedUntilS = sealed ? span.toS() : span.fromS();
         return fold(totals, sealed, Long.MIN_VALUE);
@@ -103,8 +116,8 @@ final class LevelRead implements AutoCloseable {
     /** By a read of one window there, whose own rows and values nobody wants. */
     private CompletableFuture<Void> leaveCheckpoint(long atS, Corrected corrected, boolean sealed) {
         List<WindowRun> there = List.of(WindowRun.of(new Window(span.largestS(), atS)));
-        LevelRead earlier =
-                new LevelRead(node, new WantedLevels(there, 1, corrected, null, 0), rows, limitBytes, threads);
+        LevelRead earlier = new LevelRead(
+                node, new WantedLevels(there, 1, corrected, null, 0), rows, limitBytes, threads, new LevelNotes());
         RowSorter unwanted = new RowSorter(node.files());
         return earlier.fold(unwanted, sealed, Long.MAX_VALUE).whenComplete((done, failure) -> {
             earlier.close();
@@ -132,8 +145,12 @@ final class LevelRead implements AutoCloseable {
     }
 
     private void dependOn(List<WindowRead> earlier, boolean sealed) {
+        notes.dependOn(earlier);
         for (WindowRead window : earlier) {
             requireReady(window, sealed);
+            if (window.rows().window().startS() >= span.openingS()) {
+                near.add(window);
+            }
             if (!isSealed(window)) {
                 sealedUntilS = Math.min(sealedUntilS, window.rows().window().startS());
             }
@@ -141,10 +158,13 @@ final class LevelRead implements AutoCloseable {
     }
 
     private void foldSteps(LevelPlan plan, LevelQuery.Answer answer, RowSorter totals) {
+        if (wanted.plainGroup() != null && notes.anyUnsealed()) {
+            LevelNotes.requireAlike(near, node.settings());
+        }
         try (NewCheckpoints opening = plan.toLeave(span.openingS(), sealedUntilS, answer);
                 NewCheckpoints closing = plan.toLeave(
                         span.closingS(), span.closingS() > span.openingS() ? sealedUntilS : Long.MIN_VALUE, answer)) {
-            new LevelFold(span, wanted.cells(), answer.speakers(), new LevelResults(wanted, totals, node.account()))
+            new LevelFold(span, wanted.cells(), answer.speakers(), new LevelResults(wanted, totals, notes, node))
                     .run(
                             steps,
                             plan::checkpointS,

@@ -4,10 +4,11 @@ import dev.switchyard.core.level.LevelFold;
 import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.ledger.RowSink;
-import dev.switchyard.server.runtime.MemoryAccount;
+import java.util.function.Supplier;
 
 /** Puts the values that a fold makes into a reply, and has {@code status} name a tenant with very many keys. */
-record LevelResults(WantedLevels wanted, RowSorter totals, MemoryAccount account) implements LevelFold.Receiver {
+record LevelResults(WantedLevels wanted, RowSorter totals, LevelNotes notes, ReadServices node)
+        implements LevelFold.Receiver {
     private static final long MANY_KEYS = 100_000;
 
     @Override
@@ -23,10 +24,19 @@ record LevelResults(WantedLevels wanted, RowSorter totals, MemoryAccount account
     @Override
     public void count(String tenant, long keys) {
         if (keys > MANY_KEYS) {
-            account.reachedLimit(
-                    RowSink.PAGE_BYTES,
-                    "The tenant '" + tenant + "' has " + keys
-                            + " keys of levels in one span, too many for a small read, so its own wait among the large ones.");
+            node.account()
+                    .reachedLimit(
+                            RowSink.PAGE_BYTES,
+                            "The tenant '" + tenant + "' has " + keys
+                                    + " keys of levels in one span, too many for a small read, so its own wait among the large ones.");
+        }
+    }
+
+    @Override
+    public void ambiguous(Supplier<String> words) {
+        if (notes.hasRoom()) {
+            notes.addAmbiguous(words.get());
+            node.ambiguousKeys().note(words.get());
         }
     }
 }

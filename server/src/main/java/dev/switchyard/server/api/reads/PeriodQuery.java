@@ -2,7 +2,6 @@ package dev.switchyard.server.api.reads;
 
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
-import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.spill.PageCursor;
 import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.core.spill.Source;
@@ -12,11 +11,9 @@ import dev.switchyard.server.ledger.Tiling;
 import dev.switchyard.server.ledger.WindowRead;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +54,8 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
             @Nullable Instant through,
             @Nullable Instant asOf,
             @Nullable Instant lacksCorrectionsAfter,
-            @Nullable String levelsInDoubt) {}
+            @Nullable String levelsInDoubt,
+            @Nullable List<String> ambiguousKeys) {}
 
     @Override
     public List<WindowRun> runs() {
@@ -86,6 +84,11 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
 
     @Override
     public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted) {
+        return render(windows, sorted, new LevelNotes());
+    }
+
+    @Override
+    public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted, LevelNotes levels) {
         UsageTotals.Overall overall = UsageTotals.Overall.of(windows, asked.incompleteWanted);
         Optional<WindowRead> pending = windows.stream()
                 .filter(window -> window.rows().header() == null)
@@ -104,8 +107,8 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
         Instant from = Instant.ofEpochSecond(asked.fromS);
         Instant to = Instant.ofEpochSecond(asked.toS);
         if (pending.isPresent()) {
-            return json.parts(
-                    json.object(new Head(overall.status(), false, from, to, null, null, null, null), Source.empty()));
+            return json.parts(json.object(
+                    new Head(overall.status(), false, from, to, null, null, null, null, null), Source.empty()));
         }
         Instant through = runs.isEmpty()
                 ? from
@@ -119,25 +122,10 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
                 from,
                 to,
                 through,
-                asOf(windows),
+                levels.asOf(windows),
                 totals.standing().lacksCorrectionsAfter(),
-                totals.standing().levelsInDoubt());
+                totals.standing().levelsInDoubt(),
+                levels.ambiguous());
         return json.parts(json.object(head, totals.fields(json, new PageCursor(sorted.pages()))));
-    }
-
-    /** A sealed window lacks no event however old its own {@code as_of} is, so it holds nothing back. */
-    private static @Nullable Instant asOf(List<WindowRead> windows) {
-        return headers(windows)
-                .filter(header -> !header.sealed())
-                .map(WindowHeader::asOfS)
-                .min(Long::compare)
-                .or(() -> headers(windows).map(WindowHeader::asOfS).max(Long::compare))
-                .map(Instant::ofEpochSecond)
-                .orElse(null);
-    }
-
-    private static Stream<WindowHeader> headers(List<WindowRead> windows) {
-        return windows.stream()
-                .map(window -> Objects.requireNonNull(window.rows().header()));
     }
 }

@@ -8,4 +8,9 @@ import dev.switchyard.server.runtime.MemoryAccount;
 
 /** What a node's reads of rows work with. */
 public record ReadServices(
-        LedgerClient ledger, Settings settings, LevelCheckpoints checkpoints, RowFiles files, MemoryAccount account) {}
+        LedgerClient ledger,
+        Settings settings,
+        LevelCheckpoints checkpoints,
+        RowFiles files,
+        MemoryAccount account,
+        AmbiguousKeys ambiguousKeys) {}

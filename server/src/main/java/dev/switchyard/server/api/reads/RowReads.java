@@ -42,6 +42,7 @@ public final class RowReads implements AutoCloseable {
     /** A reply's files count for so small a part of their size, which bounds the disk that replies take. */
     private static final int FILE_BYTES_PER_BYTE = 128;
 
+    private static final int TRIES_WHILE_TORN = 5;
     private static final int WINDOW_BYTES = 400;
     private static final int TINY_READ_BYTES = 24 * 1024;
 
@@ -67,6 +68,11 @@ public final class RowReads implements AutoCloseable {
 
         /** The reply's body in parts, none of them empty, and each good until the next but one is made. It may throw a {@link Problem} instead. */
         Source<Bytes> render(List<WindowRead> windows, RowSorter sorted);
+
+        /** For a reply that says more of its levels than their values. */
+        default Source<Bytes> render(List<WindowRead> windows, RowSorter sorted, LevelNotes levels) {
+            return render(windows, sorted);
+        }
 
         /** See {@link RowSink#addsWindowsUp}. It holds for each run by itself. */
         default boolean addsWindowsUp() {
@@ -152,6 +158,23 @@ public final class RowReads implements AutoCloseable {
 
     /** With the values of levels too. */
     CompletableFuture<Response> answer(Request request, @Nullable WantedLevels wanted, Supplier<Query> queries) {
+        return answer(request, wanted, queries, TRIES_WHILE_TORN);
+    }
+
+    private CompletableFuture<Response> answer(
+            Request request, @Nullable WantedLevels wanted, Supplier<Query> queries, int tries) {
+        return answerOnce(request, wanted, queries).exceptionallyCompose(failure -> {
+            if (!(Futures.cause(failure) instanceof LevelNotes.Torn torn)) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            return tries > 1
+                    ? answer(request, wanted, queries, tries - 1)
+                    : CompletableFuture.failedFuture(new Problem(503, String.valueOf(torn.getMessage())));
+        });
+    }
+
+    private CompletableFuture<Response> answerOnce(
+            Request request, @Nullable WantedLevels wanted, Supplier<Query> queries) {
         String reader = request.grant().name();
         Query query = queries.get();
         if (query.rows().tenant() == null || query.isLarge()) {
@@ -175,13 +198,18 @@ public final class RowReads implements AutoCloseable {
     private CompletableFuture<Response> read(
             String reader, Query query, @Nullable WantedLevels wanted, long limitBytes, Executor threads) {
         RowSorter sorter = new RowSorter(files, limitBytes > RowSink.PAGE_BYTES);
+        LevelNotes notes = new LevelNotes();
         return (wanted == null
                         ? gather(query, sorter, limitBytes, null)
-                        : gatherWithLevels(query, wanted, sorter, limitBytes, threads))
+                        : gatherWithLevels(
+                                query,
+                                new LevelRead(node, wanted, query.rows(), limitBytes, threads, notes),
+                                sorter,
+                                limitBytes))
                 .thenCompose(windows -> CompletableFuture.completedFuture(sorter)
                         .thenComposeAsync(
                                 filled -> query.sortRest(filled, threads)
-                                        .thenCompose(done -> reply(reader, query, windows, filled, threads)),
+                                        .thenCompose(done -> reply(reader, query, windows, filled, notes, threads)),
                                 isTiny(windows, sorter, limitBytes) ? Runnable::run : threads))
                 .whenComplete((response, failure) -> {
                     if (response == null || response.rest() == null) {
@@ -197,8 +225,7 @@ public final class RowReads implements AutoCloseable {
     }
 
     private CompletableFuture<List<WindowRead>> gatherWithLevels(
-            Query query, WantedLevels wanted, RowSorter sorter, long limitBytes, Executor threads) {
-        LevelRead read = new LevelRead(node, wanted, query.rows(), limitBytes, threads);
+            Query query, LevelRead read, RowSorter sorter, long limitBytes) {
         return gather(query, sorter, limitBytes, read)
                 .thenCompose(windows -> read.foldInto(sorter, windows).thenApply(done -> windows))
                 .whenComplete((windows, failure) -> read.close());
@@ -220,8 +247,13 @@ public final class RowReads implements AutoCloseable {
     }
 
     private CompletableFuture<Response> reply(
-            String reader, Query query, List<WindowRead> windows, RowSorter sorter, Executor threads) {
-        Source<Bytes> parts = query.render(windows, sorter);
+            String reader,
+            Query query,
+            List<WindowRead> windows,
+            RowSorter sorter,
+            LevelNotes notes,
+            Executor threads) {
+        Source<Bytes> parts = query.render(windows, sorter, notes);
         Bytes first = Streamed.orEmpty(parts.next());
         Bytes second = parts.next();
         if (second == null) {

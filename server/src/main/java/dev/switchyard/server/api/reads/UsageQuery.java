@@ -21,7 +21,9 @@ record UsageQuery(WindowRun run, Selection rows, boolean incompleteWanted, Usage
             String status,
             boolean sealed,
             @Nullable Instant lacksCorrectionsAfter,
-            @Nullable String levelsInDoubt) {}
+            @Nullable String levelsInDoubt,
+            @Nullable Instant asOf,
+            @Nullable List<String> ambiguousKeys) {}
 
     @Override
     public List<WindowRun> runs() {
@@ -46,6 +48,11 @@ record UsageQuery(WindowRun run, Selection rows, boolean incompleteWanted, Usage
 
     @Override
     public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted) {
+        return render(windows, sorted, new LevelNotes());
+    }
+
+    @Override
+    public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted, LevelNotes levels) {
         UsageTotals.Overall overall =
                 totals.withCorrections(UsageTotals.Overall.of(windows, incompleteWanted), incompleteWanted);
         JsonParts json = new JsonParts();
@@ -61,7 +68,9 @@ record UsageQuery(WindowRun run, Selection rows, boolean incompleteWanted, Usage
                 overall.status(),
                 overall.sealed(),
                 totals.standing().lacksCorrectionsAfter(),
-                totals.standing().levelsInDoubt());
+                totals.standing().levelsInDoubt(),
+                levels.anyUnsealed() ? levels.asOf(windows) : null,
+                levels.ambiguous());
         return json.parts(json.object(head, fields));
     }
 }
