@@ -65,6 +65,7 @@ import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.Workers;
 import dev.switchyard.storage.DiskLevelCheckpoints;
 import dev.switchyard.storage.DiskRowFiles;
+import dev.switchyard.storage.Folders;
 import dev.switchyard.transport.ConnectionLimit;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.NodeTls;
@@ -262,7 +263,9 @@ public final class Node implements AutoCloseable {
         clientPort.listen(config.bindHost(), port + 1, connections);
         DiskRowFiles replyFiles = keep(new DiskRowFiles(config.data().resolve("replies"), null, Loop::nowMs));
         watcher.every(1000, replyFiles::sweep);
-        DiskLevelCheckpoints levels = new DiskLevelCheckpoints(config.data().resolve("levels"));
+        // Release 0.5 kept its own there, and could make wrong ones just after a restore.
+        Folders.delete(config.data().resolve("levels"));
+        DiskLevelCheckpoints levels = new DiskLevelCheckpoints(config.data().resolve("level-checkpoints"));
         RowReads reads = keep(new RowReads(new ReadServices(
                 ledger, settings, levels, replyFiles, budget.account(MemoryBudget.Use.REPLIES), ambiguousKeys)));
         HttpApi.Services services = new HttpApi.Services(

@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Which invoices are refused once v2 has added too late. Each string has a mark for each window of the first 100 s. */
 class LateAdditionsTest {
@@ -142,6 +144,19 @@ class LateAdditionsTest {
         doubt(0);
 
         assertThat(refused("acme")).isEqualTo("xxxxx..... x.");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, .......... ..", "2, .x........ .."})
+    void aBackfillThatItDroppedAsAGuardsBaseCountsFromTheSecondClusterVersionOn(int clusterVersion, String marks) {
+        book.timeline = book.timeline.withClusterVersion(clusterVersion, SETTINGS);
+        ownFrom(10, Map.of("v2", ACME.complement(), "v1", ACME), new GuardTerms(3, "v1", "v2", 0, List.of()));
+        ownFrom(20, V1, null);
+        book.backfill(List.of(AdjustmentBlock.empty(new Window(10, START_S + 10), Partitioner.bucket("acme"), "v1")));
+
+        doubt(START_S + 90);
+
+        assertThat(refused("acme")).isEqualTo(marks);
     }
 
     private void restate(long fromS, long untilS, String build) {

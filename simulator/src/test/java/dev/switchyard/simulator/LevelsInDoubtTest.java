@@ -63,6 +63,14 @@ class LevelsInDoubtTest {
         assertInDoubt(usage(afterLoss));
     }
 
+    @Test
+    void aConfirmationIsRefusedATimeThatWouldEndOnlyAPartOfADoubt() {
+        long beforeSecondLossS = rig.nowS();
+        rig.loseAndRestore();
+
+        assertThat(confirm(beforeSecondLossS + 1)).asString().startsWith("409").contains("too early");
+    }
+
     private ApiCall.Reply confirm(long fromS) {
         return rig.call(ApiCall.to("/v1/confirm-levels").with("from", Instant.ofEpochSecond(fromS)));
     }

@@ -9,6 +9,7 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.node.ApiCall;
+import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -104,6 +105,24 @@ class RestatedLevelsTest {
 
         assertThat(rig.billed(usage, LEVEL)).isEqualTo(15);
         assertThat(rig.billed(usage, "calls")).isEqualTo(3);
+    }
+
+    @Test
+    void aRestatementThatSetsLevelsIsRefusedASpanWhoseFirstWindowsHaveExpired() {
+        LevelsRig brief = new LevelsRig(100, Map.of(), Map.of(2L, 40L, 20L, 40L));
+        Window expired = brief.nextLarge();
+        brief.send(expired.startS(), 3);
+        brief.awaitTime(expired.endS() + 55);
+        brief.done(new Command.Deploy("levels", null, WITH_LEVELS));
+
+        assertThat(brief.call(brief.dated("/v1/restate", new Window(40, expired.startS()))
+                        .with("with", "levels")))
+                .asString()
+                .startsWith("409")
+                .contains("before " + Instant.ofEpochSecond(expired.endS()) + " have expired");
+        assertThat(brief.call(brief.dated("/v1/restate", new Window(20, expired.endS()))
+                        .with("with", "levels")))
+                .matches(ApiCall.Reply::isOk);
     }
 
     private Window quietWindowWithALevelOf3() {

@@ -30,7 +30,7 @@ class SimulatorTest {
         assertThat(Simulator.run(first, 200, THREADS)).isEmpty();
     }
 
-    /** An invoice with a level in doubt goes unchecked, so too much doubt would pass in silence. */
+    /** A row with a key in doubt goes unchecked, so too much doubt would pass in silence. */
     @Test
     void levelsAreCheckedInManyOfSomeSeedsInvoices() {
         assertThat(LongStream.rangeClosed(1, 50)

@@ -47,6 +47,14 @@ class UnsureLevelsTest {
         assertThat(ambiguousKeys(new Window(20, startS))).contains("before a patch defined");
     }
 
+    @Test
+    void aClusterThatIsRestoredWithAJobThatHasNoLevelsComesToSaySo() {
+        rig.send(rig.nowS(), 3);
+        rig.moveAsPlannedTo(Map.of());
+
+        assertThat(rig.billed(usage(rig.sealed(rig.nextLarge())), LEVEL)).isZero();
+    }
+
     private String ambiguousKeys(Window span) {
         return rig.call(usage(span)).json().path("ambiguous_keys").toString();
     }

@@ -63,7 +63,7 @@ public sealed interface Change {
     /** Workers have loaded a new build, or cannot. */
     record Loaded(String version, String build, @Nullable String error, List<LevelSource> levels) implements Change {}
 
-    /** Workers have loaded the build that the cluster was founded with, and it defines levels. */
+    /** Workers have loaded the build that the cluster was founded with. */
     record FoundingLevels(LevelMeters levels) implements Change {}
 
     /** Workers have had their time to take up a version's new build, so its older ones may commit no more. */

@@ -71,8 +71,7 @@ final class VersionRules {
         } else if (trial == null && sameCode(version.build(), build)) {
             build = version.build();
         } else {
-            state.config =
-                    state.config.withVersion(new JobVersion(version.name(), version.build(), Stage.DEPLOYED, build));
+            state.config = state.config.withVersion(version.trying(build));
             state.note(actor, "patch", version.name() + " to " + describe(build), null);
         }
         return reply(version.name() + " runs " + describe(build), version.name(), build);
@@ -92,7 +91,8 @@ final class VersionRules {
         if (version.trial() == null && sameCode(version.build(), build)) {
             return version.build();
         }
-        state.config = state.config.withVersion(new JobVersion(name, build, Stage.DEPLOYED, null));
+        state.config = state.config.withVersion(
+                version.running(build, state.timeline.routing().clusterVersion()));
         state.setUnfenced(name, true);
         noteLevels(
                 version.build(),
@@ -134,7 +134,9 @@ final class VersionRules {
     }
 
     void founded(LevelMeters levels) {
-        if (state.config.runsFoundingBuild(levels.build())
+        if (levels.sources().isEmpty() && state.timeline.routing().awaitsFirstLevels()) {
+            new RecomputeRules(state, actor).give(LedgerOrder.fence(levels.version(), 0, levels.build()));
+        } else if (state.config.runsFoundingBuild(levels.build())
                 && state.timeline.routing().levelsOf(levels.version()).isEmpty()) {
             state.timeline = state.timeline.withLevels(levels, state.settings);
         }
@@ -158,7 +160,8 @@ final class VersionRules {
                         .or(() -> EndingLevels.objectionOfRamp(state, version.name(), levels.meters()))
                         .orElse(EndingLevels.objectionToPatch(state, version.name(), levels.meters()));
         if (error == null) {
-            state.config = state.config.withVersion(new JobVersion(version.name(), build, Stage.DEPLOYED, null));
+            state.config = state.config.withVersion(
+                    first ? version.at(Stage.DEPLOYED) : version.running(build, routing.clusterVersion()));
             state.setUnfenced(version.name(), !first);
             noteLevels(version.build(), levels);
             state.note(actor, "build_ready", version.name() + " runs build " + build.id(), null);
@@ -178,6 +181,33 @@ final class VersionRules {
      * A build that is replaced or retired still runs for a while, and for the backfills of the windows that it restated.
      */
     void usedLate(Change.LateUse use) {
+        doubt(use);
+        sameJobAs(use.build())
+                .forEach(id -> doubt(new Change.LateUse(
+                        Build.versionOf(id), id, "its job was caught as " + use.build() + ": " + use.error())));
+    }
+
+    /**
+     * The builds with its jar and settings, and its version's earlier ones with its jar. Another version with other settings
+     * is spared, or a candidate that only turns a faulty feature on would stop its base.
+     */
+    private List<String> sameJobAs(String id) {
+        List<JobVersion.JarBuild> all = state.config.versions().stream()
+                .filter(version -> version.stage() != Stage.LOADING)
+                .flatMap(JobVersion::jarBuilds)
+                .toList();
+        return all.stream()
+                .filter(caught -> caught.id().equals(id))
+                .flatMap(caught -> all.stream()
+                        .filter(other -> other.hasCodeOf(caught)
+                                || (other.jarSha256().equals(caught.jarSha256())
+                                        && Build.versionOf(other.id()).equals(Build.versionOf(id))
+                                        && Build.isOlder(other.id(), id))))
+                .map(JobVersion.JarBuild::id)
+                .toList();
+    }
+
+    private void doubt(Change.LateUse use) {
         Build present = state.config.builds().get(use.version());
         boolean isPresent = present != null && present.id().equals(use.build());
         if (state.config.lateUses().containsKey(use.build())) {

@@ -18,9 +18,36 @@ import java.util.stream.Stream;
  *
  * @param lostUntilS a key that is sent again with this time or a later one is right
  * @param untilS windows that start then or later are beyond this doubt
+ * @param toResend the span of all open doubts, since one confirmation ends them all
  */
-public record LevelDoubt(Cells lost, long lostUntilS, long untilS, String cause) {
+public record LevelDoubt(Cells lost, long lostUntilS, long untilS, String cause, Window toResend) {
     private static final long OPEN = Long.MAX_VALUE;
+
+    public LevelDoubt(Cells lost, long lostUntilS, long untilS, String cause) {
+        this(
+                lost,
+                lostUntilS,
+                untilS,
+                cause,
+                between(lost.any() ? Math.max(0, lost.span().startS()) : lostUntilS, lostUntilS));
+    }
+
+    private static Window between(long fromS, long toS) {
+        return new Window(toS - fromS, fromS);
+    }
+
+    /** Whichever of them an operator is shown, its way on covers the others too. */
+    static List<LevelDoubt> withOneAdvice(List<LevelDoubt> doubts) {
+        return doubts.stream()
+                .filter(LevelDoubt::isOpen)
+                .map(LevelDoubt::toResend)
+                .reduce((one, other) ->
+                        between(Math.min(one.startS(), other.startS()), Math.max(one.endS(), other.endS())))
+                .map(all -> doubts.stream()
+                        .map(doubt -> new LevelDoubt(doubt.lost, doubt.lostUntilS, doubt.untilS, doubt.cause, all))
+                        .toList())
+                .orElse(doubts);
+    }
 
     static LevelDoubt ofLoss(Era lost, Era next, List<ConfirmedLevels> confirmed, Settings settings) {
         long unsealedS = Math.min(lost.timeS(), lost.sealedThroughS()) - LevelHistory.sealDelayS(settings) + 1;
@@ -78,9 +105,7 @@ public record LevelDoubt(Cells lost, long lostUntilS, long untilS, String cause)
                 ? ("%s. For right levels in later spans, send the present one of each key that has had an event since %s (0 if it has"
                                 + " stopped), with a time from %s on, and then run `switchyard confirm-levels TIME`")
                         .formatted(
-                                doubt,
-                                Instant.ofEpochSecond(Math.max(0, lost.span().startS())),
-                                Instant.ofEpochSecond(lostUntilS))
+                                doubt, Instant.ofEpochSecond(toResend.startS()), Instant.ofEpochSecond(toResend.endS()))
                 : doubt + ". Levels are confirmed from " + Instant.ofEpochSecond(untilS) + " on";
     }
 }

@@ -12,6 +12,7 @@ import dev.switchyard.core.rows.LevelTotals;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.LevelMeters;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -71,10 +72,11 @@ public final class LevelHistory {
                 .filter(next ->
                         eras.get(next).completeFromS() != eras.get(next - 1).completeFromS())
                 .mapToObj(next -> LevelDoubt.ofLoss(eras.get(next - 1), eras.get(next), left.confirmed(), settings));
-        return Stream.concat(losses, left.flaws().stream().flatMap(flaw -> LevelDoubt.ofFlaw(flaw, left.confirmed())))
+        return LevelDoubt.withOneAdvice(Stream.concat(
+                        losses, left.flaws().stream().flatMap(flaw -> LevelDoubt.ofFlaw(flaw, left.confirmed())))
                 .map(doubt -> mayPrecedeFounding() ? doubt : doubt.since(sinceS(), settings))
                 .filter(doubt -> doubt.lost().any())
-                .toList();
+                .toList());
     }
 
     /** The levels that some of these cells' adjusted totals have, and that this build of the newest cluster does not define. */
@@ -192,6 +194,13 @@ public final class LevelHistory {
                 .max()
                 .orElseThrow();
         Era own = history.newest();
+        // A control leader of release 0.5 never says that the first job has no levels.
+        if (own.routing().awaitsFirstLevels()
+                && (own.routing().clusterVersion() >= ClusterVersion.SECOND
+                        || own.routing().neverOpened())
+                && eraOf(Window.containing(settings.largestS(), toS - 1)) == eras.size() - 1) {
+            return LevelQuery.Answer.UNKNOWN;
+        }
         long unsealedS = Math.min(own.timeS(), own.sealedThroughS()) - sealDelayS(settings);
         long rowsFromS = Math.min(
                 unsealedS, firstWithRowsS.applyAsLong(Window.containing(settings.largestS(), Math.max(sinceS, fromS))));

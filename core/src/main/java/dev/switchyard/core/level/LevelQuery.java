@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a read of levels asks the ledger before it folds.
@@ -30,6 +31,7 @@ public record LevelQuery(Selection rows, List<Part> parts, Corrected wanted, Map
      * @param overtaken whether a later restatement than was wanted has changed who speaks for the windows
      * @param outdatedFromS by bucket, the earliest time at which other corrections apply than its checkpoint has
      * @param incomplete those among the parts' windows that may have to be read from smaller ones
+     * @param unknown true if it is too early to say who speaks for them; otherwise null
      */
     public record Answer(
             long sinceS,
@@ -38,7 +40,22 @@ public record LevelQuery(Selection rows, List<Part> parts, Corrected wanted, Map
             boolean overtaken,
             Map<Integer, Long> outdatedFromS,
             List<Window> incomplete,
-            List<Speaker> speakers) {}
+            List<Speaker> speakers,
+            @Nullable Boolean unknown) {
+        static final Answer UNKNOWN =
+                new Answer(0, 0, new Corrected(0, 0), false, Map.of(), List.of(), List.of(), true);
+
+        public Answer(
+                long sinceS,
+                long rowsFromS,
+                Corrected corrected,
+                boolean overtaken,
+                Map<Integer, Long> outdatedFromS,
+                List<Window> incomplete,
+                List<Speaker> speakers) {
+            this(sinceS, rowsFromS, corrected, overtaken, outdatedFromS, incomplete, speakers, null);
+        }
+    }
 
     public static BucketSet bucketsOf(Selection rows) {
         String tenant = rows.tenant();

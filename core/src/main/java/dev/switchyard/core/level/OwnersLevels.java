@@ -47,21 +47,22 @@ final class OwnersLevels {
         Stream.Builder<Speaker> found = Stream.builder();
         defined.changes().stream().filter(this::addsLevels).forEach(epoch -> {
             LevelMeters build = Objects.requireNonNull(epoch.levels());
-            long firstS = earliestLateS(build.fromS());
+            long untilS = build.fromS();
+            long firstS = earliestLateS(untilS);
+            List<String> awaited = build.meters();
             BucketSet owned = wanted;
-            for (long untilS = build.fromS(); untilS > firstS && !owned.isEmpty(); ) {
+            for (long fromS = untilS; fromS > firstS && !owned.isEmpty(); ) {
                 Epoch owners =
-                        routing.at(Window.containing(run.sizeS(), untilS - 1).startS());
+                        routing.at(Window.containing(run.sizeS(), fromS - 1).startS());
                 owned = owned.intersection(owners.buckets(Lane.owner(build.version())));
-                untilS = Math.max(
+                fromS = Math.max(
                         firstS,
                         Window.containing(run.sizeS(), owners.effectiveFromS() - 1)
                                 .endS());
-                found.add(new Speaker(
-                        part.asSizeS(), untilS, build.fromS(), owned, null, List.of(), false, build.meters()));
+                found.add(new Speaker(part.asSizeS(), fromS, untilS, owned, null, List.of(), false, awaited));
             }
         });
-        return found.build().filter(before -> before.fromS() < run.toS() && run.fromS() <= before.untilS());
+        return found.build().filter(before -> before.fromS() < run.toS() && run.fromS() <= before.fromS());
     }
 
     /** After a patch by release 0.5, spans have sealed without its late starts, and so must stay. */

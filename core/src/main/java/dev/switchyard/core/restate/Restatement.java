@@ -17,6 +17,7 @@ import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
+import java.time.Instant;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -51,6 +52,7 @@ public record Restatement(RestateHost node, String version, Build build) {
 
         Cells cells = target.cells(settings.windowsS());
         requireSameSources(target);
+        requireLevelsKept(target, cells, recount);
         if (!mayEndLevels) {
             requireLevelsOf(
                     cells,
@@ -73,6 +75,22 @@ public record Restatement(RestateHost node, String version, Build build) {
                 .map(Window::toString)
                 .toList();
         return new RestateReport(version, build.id(), dryRun, windows, leftOut, adjustments, reconciler.differences());
+    }
+
+    /** A restatement passes over expired windows, and later ones would lack the levels that began there. */
+    private void requireLevelsKept(Target target, Cells cells, Recount recount) {
+        long sizeS = node.settings().largestS();
+        long kept = recount.countKept(target.span(), sizeS);
+        boolean setsLevels = node.history().newest().routing().levels().stream()
+                .anyMatch(levels ->
+                        levels.build().equals(build.id()) && !levels.sources().isEmpty());
+        for (WindowRun run : cells.runs()) {
+            if (setsLevels && run.sizeS() == sizeS && kept < run.count()) {
+                throw Obstacle.refused(
+                        "the windows before %s have expired, so the levels that %s starts there would never bill; restate from then on, and send what was running at that time"
+                                .formatted(Instant.ofEpochSecond(run.toS() - kept * sizeS), version));
+            }
+        }
     }
 
     private void requireSameSources(Target target) {

@@ -8,6 +8,7 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
@@ -102,12 +103,23 @@ record LateAdditions(AdjustmentView view, Revisions revisions, Routing routing, 
             for (long sizeS : settings.windowsS()) {
                 view.visitWithEmpty(new Window(sizeS, Long.MIN_VALUE), Long.MAX_VALUE, block -> {
                     // An empty block has no time.
-                    if (block.version().equals(order.version()) && (block.size() == 0 || block.atS() >= sinceS)) {
+                    if (mayBeFrom(order.version(), block) && (block.size() == 0 || block.atS() >= sinceS)) {
                         found.accept(block);
                     }
                 });
             }
         }));
+    }
+
+    /** A guard's base decides the backfills of its candidate's windows, under whose name those without a row are noted. */
+    private boolean mayBeFrom(String version, AdjustmentBlock block) {
+        GuardTerms guard = routing.clusterVersion() < ClusterVersion.SECOND
+                ? null
+                : routing.at(block.window().startS()).guard();
+        return block.version().equals(version)
+                || (guard != null
+                        && guard.base().equals(version)
+                        && guard.candidate().equals(block.version()));
     }
 
     void recomputed(LedgerOrder order) {

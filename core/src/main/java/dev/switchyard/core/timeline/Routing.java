@@ -112,6 +112,23 @@ public record Routing(List<Epoch> epochs) {
         return epochs.stream().anyMatch(epoch -> epoch.levels() != null);
     }
 
+    /**
+     * Whether a cluster that was founded for a restore has yet to hear which levels its first job defines. A build's fence
+     * follows its levels, so one that comes alone says that there are none. It needs every epoch.
+     */
+    public boolean awaitsFirstLevels() {
+        if (epochs.isEmpty() || !epochs.get(0).closed()) {
+            return false;
+        }
+        Set<String> first = epochs.get(0).owners().keySet();
+        return levels().stream().noneMatch(build -> first.contains(build.version()))
+                && epochs.stream()
+                        .map(Epoch::order)
+                        .noneMatch(order -> order != null
+                                && order.kind() == LedgerOrder.Kind.FENCE
+                                && first.contains(order.version()));
+    }
+
     /** How many logs there are as of its newest epoch. */
     public int logs(Settings settings) {
         return epochs.isEmpty() ? settings.logs() : newest().logCount(settings);

@@ -6,14 +6,21 @@ import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.revision.Cells;
+import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.revision.Target;
+import dev.switchyard.core.revision.Tenants;
+import dev.switchyard.core.revision.Unfinished;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.job.LevelSource;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -83,6 +90,49 @@ class LevelHistoryTest {
                 .filteredOn(speaker -> speaker.meters().contains("vcpus"))
                 .extracting(speaker -> List.of(speaker.fromS(), speaker.untilS()))
                 .containsExactly(List.of(PATCHED_S, droppedS));
+    }
+
+    @Test
+    void theAdviceOfEachDoubtCoversAllThatOneConfirmationWouldEnd() {
+        List<Flaw> flaws = Stream.of(30, 20, 40)
+                .map(at -> new Flaw(Flaw.Cause.BACKFILLS, Cells.of(hour(at), Tenants.named("t" + at)), true, null))
+                .toList();
+
+        assertThat(history().doubts(new Unfinished(List.of(), flaws, List.of())))
+                .hasSize(3)
+                .extracting(LevelDoubt::describe)
+                .allSatisfy(advice -> assertThat(advice)
+                        .contains(
+                                "an event since " + Instant.ofEpochSecond(hour(20).startS()),
+                                "a time from " + Instant.ofEpochSecond(hour(40).endS())));
+    }
+
+    @Test
+    void aRestoredClusterSaysNothingOfLevelsUntilItKnowsThoseOfItsFirstJob() {
+        Timeline restored = Timeline.founding("v1", true)
+                .withClusterVersion(ClusterVersion.SECOND, SETTINGS)
+                .withClosed(false, SETTINGS);
+        LevelMeters first = new LevelMeters("v1", "v1-b0", 0, List.of(new LevelSource("vcpus", "vm", "id, value")));
+        Timeline withNone = restored.withEpoch(
+                restored.routing().newest().owners(), Map.of(), null, LedgerOrder.fence("v1", 0, "v1-b0"), SETTINGS);
+
+        assertThat(answerAfterMoveInHour50(restored, hour(60)).unknown()).isTrue();
+        assertThat(answerAfterMoveInHour50(restored, hour(40)).unknown()).isNull();
+        assertThat(answerAfterMoveInHour50(restored.withLevels(first, SETTINGS), hour(60))
+                        .unknown())
+                .isNull();
+        assertThat(answerAfterMoveInHour50(withNone, hour(60)).unknown()).isNull();
+    }
+
+    private LevelQuery.Answer answerAfterMoveInHour50(Timeline restored, Window read) {
+        long movedS = hour(50).startS();
+        List<Era> eras = List.of(
+                new Era(movedS, timeline.routing(), Map.of("v1", movedS), Long.MIN_VALUE),
+                new Era(NOW_S, restored.routing(), Map.of("v1", NOW_S), Long.MIN_VALUE));
+        LevelQuery query = new LevelQuery(
+                Selection.of("acme"), List.of(LevelQuery.Part.of(WindowRun.of(read))), new Corrected(0, 0), Map.of());
+        return new LevelHistory(new History(eras, 0, Map.of(), 0, FOUNDED_S), SETTINGS)
+                .answer(query, new AdjustmentView(null, 0), Window::startS);
     }
 
     private void patch(String build, long atS, String... meters) {

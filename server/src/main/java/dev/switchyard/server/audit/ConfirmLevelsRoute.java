@@ -48,6 +48,18 @@ record ConfirmLevelsRoute(RemoteLedger ledger, Settings settings) {
                             + "; give a time that is past");
         }
         List<LevelDoubt> doubts = doubts(history, before);
+        boolean repeated = before.unfinished().confirmed().stream().anyMatch(word -> word.fromS() == fromS);
+        for (LevelDoubt doubt : doubts) {
+            if (doubt.isOpen() && doubt.lost().span().startS() < fromS && (repeated || fromS < doubt.lostUntilS())) {
+                throw new Problem(
+                        409,
+                        (repeated ? "that time was confirmed before this doubt arose: " : "that time is too early: ")
+                                + doubt.describe());
+            }
+        }
+        if (repeated) {
+            return CompletableFuture.completedFuture(before);
+        }
         if (doubts.stream().anyMatch(doubt -> doubt.lostUntilS() <= fromS && fromS <= doubt.untilS())) {
             return ledger.adjustments().revise(new Revise.ConfirmLevels(fromS));
         }

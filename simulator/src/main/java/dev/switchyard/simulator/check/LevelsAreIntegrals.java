@@ -21,20 +21,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An invoice's levels equal a plain integral, from the first event on and with no checkpoint. Where the rules leave a
- * choice of events or builds, a key is in doubt until its next event, and an invoice that has such a key goes unchecked.
+ * choice of events or builds, a key is in doubt until its next event, and only the rows that it may add to go unchecked.
  * A flaw or a loss in an earlier window excuses only an invoice whose reader allowed that.
  */
 final class LevelsAreIntegrals {
     /** This far from every event, the clocks have jumped over a window, and it is like the one before. */
     private static final long IDLE_S = 120;
 
-    /** @param amount null if it is in doubt */
+    /**
+     * @param amount null if it is in doubt
+     * @param alternatives the dimensions of other changes that may hold in its place
+     */
     private record Change(
             long timeNanos,
             String key,
             @Nullable BigDecimal amount,
             long expiresAtNanos,
-            Map<String, String> dimensions) {
+            Map<String, String> dimensions,
+            Set<Map<String, String>> alternatives) {
         static final Comparator<Change> ORDER = Comparator.comparingLong(Change::timeNanos)
                 .thenComparing(Change::amount, Comparator.nullsFirst(Comparator.naturalOrder()))
                 .thenComparingLong(Change::expiresAtNanos)
@@ -50,11 +54,22 @@ final class LevelsAreIntegrals {
                     parts[2],
                     amounts.size() == 1 ? amounts.iterator().next() : null,
                     parts[1].equals("0") ? Long.MAX_VALUE : timeNanos + nanos(Long.parseLong(parts[1])),
-                    series.dimensions());
+                    series.dimensions(),
+                    Set.of());
         }
 
         Change inDoubt() {
-            return new Change(timeNanos, key, null, expiresAtNanos, dimensions);
+            return new Change(timeNanos, key, null, expiresAtNanos, dimensions, alternatives);
+        }
+
+        Change over(Change other) {
+            if (amount != null) {
+                return this;
+            }
+            Set<Map<String, String>> more = new HashSet<>(alternatives);
+            more.add(other.dimensions);
+            more.addAll(other.alternatives);
+            return new Change(timeNanos, key, null, expiresAtNanos, dimensions, more);
         }
     }
 
@@ -64,7 +79,7 @@ final class LevelsAreIntegrals {
     private final boolean complete;
     private final NavigableSet<Long> busyS;
     private final Map<Map<String, String>, BigDecimal> values = new HashMap<>();
-    private boolean inDoubt;
+    private final Set<Map<String, String>> excused = new HashSet<>();
 
     private LevelsAreIntegrals(RightTotals right, long firstS, NavigableSet<Long> busyS, boolean complete) {
         this.complete = complete;
@@ -89,8 +104,8 @@ final class LevelsAreIntegrals {
                 books, invoice.tenant(), new Window(invoice.span().endS() - firstS, firstS), read, read.endedMs())) {
             LevelsAreIntegrals integral = new LevelsAreIntegrals(right, firstS, busyS, invoice.complete());
             windows.forEach(integral::add);
-            if (integral.inDoubt || plain(integral.values).equals(plain(billed))) {
-                return !integral.inDoubt && !billed.isEmpty();
+            if (integral.checked(integral.values).equals(integral.checked(billed))) {
+                return !integral.checked(billed).isEmpty();
             }
             wanted.add(integral.values);
         }
@@ -111,10 +126,12 @@ final class LevelsAreIntegrals {
         }
     }
 
-    private static Map<Map<String, String>, BigDecimal> plain(Map<Map<String, String>, BigDecimal> values) {
-        values.values().removeIf(value -> value.signum() == 0);
-        values.replaceAll((dimensions, value) -> value.stripTrailingZeros());
-        return values;
+    private Map<Map<String, String>, BigDecimal> checked(Map<Map<String, String>, BigDecimal> all) {
+        Map<Map<String, String>, BigDecimal> rows = new HashMap<>(all);
+        rows.keySet().removeAll(excused);
+        rows.values().removeIf(value -> value.signum() == 0);
+        rows.replaceAll((dimensions, value) -> value.stripTrailingZeros());
+        return rows;
     }
 
     private void add(Window window) {
@@ -155,10 +172,12 @@ final class LevelsAreIntegrals {
                 .forEach(change -> {
                     Change before = running.putIfAbsent(change.key, change);
                     if (before != null && before.timeNanos < change.timeNanos) {
-                        running.put(change.key, change);
+                        running.put(change.key, change.over(before));
                         if (bills) {
                             bill(before, window, change.timeNanos);
                         }
+                    } else if (before != null) {
+                        running.put(change.key, before.over(change));
                     }
                 });
         if (bills) {
@@ -169,7 +188,8 @@ final class LevelsAreIntegrals {
     private void bill(Change level, Window window, long untilNanos) {
         long heldNanos = Math.min(untilNanos, level.expiresAtNanos) - Math.max(level.timeNanos, nanos(window.startS()));
         if (level.amount == null) {
-            inDoubt = true;
+            excused.add(level.dimensions);
+            excused.addAll(level.alternatives);
         } else if (heldNanos > 0) {
             values.merge(level.dimensions, level.amount.multiply(BigDecimal.valueOf(heldNanos, 9)), BigDecimal::add);
         }

@@ -3,10 +3,12 @@ package dev.switchyard.core.control.leader;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.JobVersion;
+import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LevelMeters;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import java.util.ArrayList;
@@ -77,6 +79,11 @@ final class BuildWatch {
 
     /** No command loads the first build, so any node may be the one to tell its levels. */
     List<Change.FoundingLevels> foundingLevels(Heartbeat beat) {
+        JobVersion first = state.config.versions().get(0);
+        if (hasNoLevelsToTell(first, beat)) {
+            return List.of(
+                    new Change.FoundingLevels(new LevelMeters(first.name(), Build.id(first.name(), 0), 0, List.of())));
+        }
         return beat.workers().stream()
                 .filter(report -> !report.levels().isEmpty() && state.config.runsFoundingBuild(report.build()))
                 .map(report -> new LevelMeters(Build.versionOf(report.build()), report.build(), 0, report.levels()))
@@ -84,6 +91,20 @@ final class BuildWatch {
                         state.timeline.routing().levelsOf(levels.version()).isEmpty())
                 .map(Change.FoundingLevels::new)
                 .toList();
+    }
+
+    /** Not before a restore has ended, since one from an archive numbers its epochs after the cluster's own. */
+    private boolean hasNoLevelsToTell(JobVersion first, Heartbeat beat) {
+        Routing routing = state.timeline.routing();
+        String build = first.build().id();
+        return !routing.neverOpened()
+                && routing.awaitsFirstLevels()
+                && !Past.holds(state.timeline, state.config.past())
+                && (first.stage() == JobVersion.Stage.RETIRED
+                        || beat.workers().stream()
+                                .anyMatch(report -> isOf(report, first.name(), build)
+                                        && report.ready()
+                                        && report.levels().isEmpty()));
     }
 
     /** Whether every node that is {@link #atWork} runs the build under that name. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.TrailEntry;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
@@ -88,5 +89,32 @@ class LateUseTest {
                 .filteredOn(order -> order != null && order.kind() == LedgerOrder.Kind.DOUBT)
                 .extracting(LedgerOrder::build, LedgerOrder::replayAfterS)
                 .containsExactlyInAnyOrder(tuple(first, 0L), tuple(second, secondFencedS - 300));
+    }
+
+    @Test
+    void aDoubtCoversTheSameJobUnderOtherIdsButNoOtherJarAndNoOtherVersionsSettings() {
+        String sound = "a".repeat(64);
+        String faulty = "b".repeat(64);
+        List.of(sound, faulty).forEach(jar -> rig.state.replay(new ControlEntry.JarChunk(jar, 0, 1)));
+        build(new Command.Deploy("v2", sound, Map.of()));
+        String beforeSetting = build(new Command.Patch("v2", faulty, Map.of(), null));
+        String caught = build(new Command.Patch("v2", null, Map.of("currency", "EUR"), null));
+        String replacedCopy = build(new Command.Deploy("v3", faulty, Map.of("currency", "EUR")));
+        build(new Command.Patch("v3", null, Map.of("currency", "USD"), null));
+        String runningCopy = build(new Command.Patch("v1", null, Map.of(), "v2"));
+        rig.failOver();
+
+        rig.lateUses.put("n1", Map.of(caught, JobCall.LATE_USE));
+        rig.run(5);
+
+        assertThat(rig.state.timeline().routing().epochs())
+                .map(Epoch::order)
+                .filteredOn(order -> order != null && order.kind() == LedgerOrder.Kind.DOUBT)
+                .map(LedgerOrder::build)
+                .containsExactlyInAnyOrder(caught, beforeSetting, replacedCopy, runningCopy);
+    }
+
+    private String build(Command command) {
+        return rig.done(command).reply().required("build").asText();
     }
 }

@@ -71,6 +71,9 @@ final class LevelPlan {
     }
 
     private CompletableFuture<Optional<LevelQuery.Answer>> revise(LevelQuery.Answer answer, Executor threads) {
+        if (answer.unknown() != null) {
+            throw LevelRead.notKnownYet();
+        }
         if (answer.overtaken()) {
             throw new Problem(
                     503, "a restatement has finished during this read, and may have changed levels; begin again");

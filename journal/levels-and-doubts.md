@@ -1,0 +1,35 @@
+# When a level starts and ends, and how far a doubt reaches
+
+## A zero, or a missing value
+
+`value()` is zero for an event without one. Release 0.5 took any later zero for a missing amount, so an explicit stop billed 128 vCPU-seconds for 16.
+
+| Option | Outcome |
+| --- | --- |
+| Every zero ends the level | A job that passes `value()` on, as the manual allows, would end a machine at a heartbeat: 80 for 800 in `JobTesterTest`. |
+| Fail the job | It stops what deployed clusters run. |
+| Return a special zero, and compare by identity | `multiply` returns the shared `BigDecimal.ZERO`, so a scaled value looks like a stop. |
+| **Run the job again with a value** | Chosen. Jobs may already be run several times. It tries 1, and then 2^30 for a job that rounds down. |
+
+A job that still gives zero for 2^30 has its zero taken as a stop.
+
+**Wrong guess.** That backfills are audit tasks. They come as a little log with their windows' old epochs, and so would have kept the old rule.
+
+## A start from before the patch
+
+The build before the patch does not record the level's events. So a late start may have had a stop that nobody saw.
+
+| Option | Outcome |
+| --- | --- |
+| Date the definition back | It revives keys that an earlier owner had ended, and changes sealed spans. |
+| Recompute at every such patch | Exact, but it also reprices what the operator did not ask to. `patch --recompute` does that. |
+| Let every earlier change hold, backfills too | A missed start from last week, whose stop the old build took, would bill for ever. |
+| **Let one from within the lateness hold, and name the key** | Chosen. |
+
+## How far a doubt reaches
+
+| Option | Outcome |
+| --- | --- |
+| The caught build's id | 5 billed for 1,005 under another id. |
+| Every build of the jar | A canary that turns a faulty feature on would stop its base, and mark all of history. |
+| **The same jar and settings, and the version's earlier builds of the jar** | Chosen. Another version with other settings is judged by its own checks. |
