@@ -34,12 +34,12 @@ final class LevelsRig {
     private int sent;
 
     LevelsRig(long maxFutureS) {
-        this(maxFutureS, WITH_LEVELS, Map.of());
+        this(2, maxFutureS, WITH_LEVELS, Map.of());
     }
 
-    LevelsRig(long maxFutureS, Map<String, String> firstJob, Map<Long, Long> keptS) {
+    LevelsRig(long latenessS, long maxFutureS, Map<String, String> firstJob, Map<Long, Long> keptS) {
         world.dwellsOnCorrections = true;
-        settings = new Settings(List.of(2L, 20L), 2, maxFutureS, 1, 1, 1, 1, 1, 1);
+        settings = new Settings(List.of(2L, 20L), latenessS, maxFutureS, 1, 1, 1, 1, 1, 1);
         simulation = new Simulation(world, settings, new Retention(600, keptS), 3, firstJob, null, null);
         world.runFor(10_000);
     }

@@ -109,7 +109,7 @@ class RestatedLevelsTest {
 
     @Test
     void aRestatementThatSetsLevelsIsRefusedASpanWhoseFirstWindowsHaveExpired() {
-        LevelsRig brief = new LevelsRig(100, Map.of(), Map.of(2L, 40L, 20L, 40L));
+        LevelsRig brief = new LevelsRig(2, 100, Map.of(), Map.of(2L, 40L, 20L, 40L));
         Window expired = brief.nextLarge();
         brief.send(expired.startS(), 3);
         brief.awaitTime(expired.endS() + 55);

@@ -13,7 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class UnsureLevelsTest {
-    private final LevelsRig rig = new LevelsRig(100);
+    private final LevelsRig rig = new LevelsRig(10, 100, WITH_LEVELS, Map.of());
 
     @Test
     void aStopAndAStartAtOneTimeAreNamedUntilAnEventJustAfterSettlesThem() {

@@ -242,7 +242,7 @@ public final class LevelHistory {
                     return LongStream.concat(
                                     LongStream.iterate(
                                             firstS,
-                                            startS -> startS < old.timeS(),
+                                            startS -> startS < Math.min(old.timeS(), run.toS()),
                                             startS -> nextPartlyKeptS(new Window(run.sizeS(), startS), old)),
                                     LongStream.of(
                                             Math.max(sinceS, eras.get(next).completeFromS())))
@@ -253,9 +253,10 @@ public final class LevelHistory {
                 .filter(window -> window.startS() < eras.get(eraOf(window)).completeFromS());
     }
 
-    /** A backup just after a long outage has any number of unsealed windows, of which it kept nothing. */
+    /** A backup just after a long outage has any number of windows of which it kept all or nothing. */
     private long nextPartlyKeptS(Window window, Era old) {
-        return old.hadSealed(new Window(settings.smallestS(), window.startS()), settings)
+        boolean keptWhole = old.hadSealed(window, settings) && window.startS() >= old.completeFromS();
+        return !keptWhole && old.hadSealed(new Window(settings.smallestS(), window.startS()), settings)
                 ? window.endS()
                 : nextUnlikeS(window, old.timeS());
     }

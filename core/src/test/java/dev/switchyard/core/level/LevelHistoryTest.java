@@ -124,6 +124,25 @@ class LevelHistoryTest {
         assertThat(answerAfterMoveInHour50(withNone, hour(60)).unknown()).isNull();
     }
 
+    @Test
+    void aReadDoesNotWalkTheWindowsThatABackupHadSealedPastAStuckVersion() {
+        long backedUpS = hour(10_000_000_000L).startS();
+        long nowS = backedUpS + 5 * HOUR_S;
+        List<Era> eras = List.of(
+                new Era(backedUpS, timeline.routing(), Map.of("v1", backedUpS, "stuck", PATCHED_S), Long.MIN_VALUE),
+                new Era(nowS, timeline.routing(), Map.of("v1", nowS), backedUpS));
+        LevelQuery query = new LevelQuery(
+                Selection.of("acme"),
+                List.of(LevelQuery.Part.of(new WindowRun(HOUR_S, 0, nowS))),
+                new Corrected(0, 0),
+                Map.of());
+
+        assertThat(new LevelHistory(new History(eras, 0, Map.of(), 0, FOUNDED_S), SETTINGS)
+                        .answer(query, new AdjustmentView(null, 0), Window::startS)
+                        .incomplete())
+                .containsExactly(new Window(HOUR_S, backedUpS - HOUR_S));
+    }
+
     private LevelQuery.Answer answerAfterMoveInHour50(Timeline restored, Window read) {
         long movedS = hour(50).startS();
         List<Era> eras = List.of(

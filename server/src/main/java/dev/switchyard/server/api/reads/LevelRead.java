@@ -16,6 +16,7 @@ import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.server.ledger.Tiling;
 import dev.switchyard.server.ledger.WindowRead;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
