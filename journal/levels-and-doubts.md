@@ -33,3 +33,15 @@ The build before the patch does not record the level's events. So a late start m
 | The caught build's id | 5 billed for 1,005 under another id. |
 | Every build of the jar | A canary that turns a faulty feature on would stop its base, and mark all of history. |
 | **The same jar and settings, and the version's earlier builds of the jar** | Chosen. Another version with other settings is judged by its own checks. |
+
+## Foreseeing a late addition: tried, and failed
+
+A job that will add late must keep its `meters`, so a window could wait until the collector has freed them. [`KeptMeters.java`](levels-and-doubts/KeptMeters.java) tried that. A full collection took 18 to 61 ms on a nearly empty heap.
+
+| Job | Still reachable |
+| --- | --- |
+| Sound: plain, or with a parallel stream | no |
+| Sound: passes `meters` to its helpers in a field or a thread-local | yes |
+| Faulty: holds its additions back | yes |
+
+Two jobs can run alike up to any moment, and only one add afterwards. So a rule that ever invoices the sound one invoices the other too. Forbidding both would stop jobs that follow the manual.

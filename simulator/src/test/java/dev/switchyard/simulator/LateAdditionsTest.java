@@ -146,6 +146,20 @@ class LateAdditionsTest {
         assertThat(refused("acme")).isEqualTo("xxxxx..... x.");
     }
 
+    @Test
+    void aBackfillIntoAWindowThatOpenedAfterALaterBuildsFenceIsSpared() {
+        book.timeline = book.timeline
+                .withClusterVersion(2, SETTINGS)
+                .withEpoch(V1, Map.of(), null, LedgerOrder.fence("v2", START_S + 35, "v2-b2"), SETTINGS);
+        book.backfill(LongStream.of(30, 40)
+                .mapToObj(atS -> AdjustmentBlock.empty(new Window(10, START_S + atS), Partitioner.bucket("acme"), "v2"))
+                .toList());
+
+        doubt(0);
+
+        assertThat(refused("acme")).isEqualTo("...x...... ..");
+    }
+
     @ParameterizedTest
     @CsvSource({"1, .......... ..", "2, .x........ .."})
     void aBackfillThatItDroppedAsAGuardsBaseCountsFromTheSecondClusterVersionOn(int clusterVersion, String marks) {

@@ -196,8 +196,7 @@ public final class LevelHistory {
         Era own = history.newest();
         // A control leader of release 0.5 never says that the first job has no levels.
         if (own.routing().awaitsFirstLevels()
-                && (own.routing().clusterVersion() >= ClusterVersion.SECOND
-                        || own.routing().neverOpened())
+                && own.routing().clusterVersion() >= ClusterVersion.SECOND
                 && eraOf(Window.containing(settings.largestS(), toS - 1)) == eras.size() - 1) {
             return LevelQuery.Answer.UNKNOWN;
         }

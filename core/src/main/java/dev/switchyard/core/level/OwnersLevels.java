@@ -62,7 +62,7 @@ final class OwnersLevels {
                 found.add(new Speaker(part.asSizeS(), fromS, untilS, owned, null, List.of(), false, awaited));
             }
         });
-        return found.build().filter(before -> before.fromS() < run.toS() && run.fromS() <= before.fromS());
+        return found.build().filter(before -> before.fromS() < run.toS() && run.fromS() <= before.untilS());
     }
 
     /** After a patch by release 0.5, spans have sealed without its late starts, and so must stay. */

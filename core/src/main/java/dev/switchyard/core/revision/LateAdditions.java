@@ -99,11 +99,14 @@ record LateAdditions(AdjustmentView view, Revisions revisions, Routing routing, 
     /** Also where it made no row, which is how such a loss mostly looks. */
     private Cells backfilledBy(LedgerOrder order) {
         long sinceS = Objects.requireNonNull(order.replayAfterS());
+        long lastS = routing.clusterVersion() < ClusterVersion.SECOND ? Long.MAX_VALUE : lastCommitS(order);
         return Cells.of(AdjustmentBlock.bucketsOf(found -> {
             for (long sizeS : settings.windowsS()) {
                 view.visitWithEmpty(new Window(sizeS, Long.MIN_VALUE), Long.MAX_VALUE, block -> {
                     // An empty block has no time.
-                    if (mayBeFrom(order.version(), block) && (block.size() == 0 || block.atS() >= sinceS)) {
+                    if (block.window().startS() <= lastS
+                            && mayBeFrom(order.version(), block)
+                            && (block.size() == 0 || block.atS() >= sinceS)) {
                         found.accept(block);
                     }
                 });

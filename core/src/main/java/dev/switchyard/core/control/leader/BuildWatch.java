@@ -2,6 +2,7 @@ package dev.switchyard.core.control.leader;
 
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.DoubtRules;
 import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.cluster.Heartbeat;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /** Follows new builds as workers load them. */
 final class BuildWatch {
@@ -69,10 +71,12 @@ final class BuildWatch {
         return fences;
     }
 
-    /** The late uses that a node knows of, and control does not. */
+    /** The late uses that a node knows of and control does not, and those of release 0.4 that the ledger does not. */
     List<Change.LateUse> lateUses(Heartbeat beat) {
-        return beat.lateUses().entrySet().stream()
-                .filter(use -> !state.config.lateUses().containsKey(use.getKey()))
+        Map<String, String> errors = new TreeMap<>(beat.lateUses());
+        state.config.lateUses().forEach((build, stuck) -> errors.put(build, stuck.error()));
+        return errors.entrySet().stream()
+                .filter(use -> !DoubtRules.isDoubted(state, use.getKey()))
                 .map(use -> new Change.LateUse(Build.versionOf(use.getKey()), use.getKey(), use.getValue()))
                 .toList();
     }

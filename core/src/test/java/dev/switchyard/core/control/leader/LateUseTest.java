@@ -3,7 +3,9 @@ package dev.switchyard.core.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.TrailEntry;
 import dev.switchyard.core.timeline.Epoch;
@@ -11,9 +13,11 @@ import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.job.internal.JobCall;
+import dev.switchyard.protocol.Json;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class LateUseTest {
@@ -112,6 +116,23 @@ class LateUseTest {
                 .filteredOn(order -> order != null && order.kind() == LedgerOrder.Kind.DOUBT)
                 .map(LedgerOrder::build)
                 .containsExactlyInAnyOrder(caught, beforeSetting, replacedCopy, runningCopy);
+    }
+
+    @Test
+    void aLateUseThatRelease04RecordedMarksItsWindowsOnce() {
+        Config old = rig.state.config();
+        WorkerReport.Stuck use = WorkerReport.Stuck.withoutEvent(0, Instant.EPOCH, JobCall.LATE_USE);
+        ObjectNode stored = Json.MAPPER.valueToTree(old);
+        rig.state.config = Json.MAPPER.convertValue(
+                stored.set("late_uses", Json.MAPPER.valueToTree(Map.of("v1-b0", use))), Config.class);
+
+        rig.run(5);
+
+        assertThat(rig.state.timeline().routing().epochs())
+                .map(Epoch::order)
+                .filteredOn(Objects::nonNull)
+                .extracting(LedgerOrder::kind)
+                .containsExactly(LedgerOrder.Kind.DOUBT);
     }
 
     private String build(Command command) {

@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 
 /** The keys of levels that this node's reads have lately found ambiguous, for its log and the status. Any thread may call it. */
 public final class AmbiguousKeys {
-    static final int MOST = 10;
+    private static final int MOST = 1000;
     private static final Logger LOG = LoggerFactory.getLogger(AmbiguousKeys.class);
     private static final long SHOWN_MS = 3_600_000;
     private static final int MOST_IN_STATUS = 3;

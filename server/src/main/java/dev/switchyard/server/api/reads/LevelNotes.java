@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** What one try at a reply has learned of its levels, beside their values. */
 public final class LevelNotes {
+    private static final int MOST_AMBIGUOUS = 10;
+
     /** A late event is in one of two windows that hold the same time, and may be missing from the other. */
     static final class Torn extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -39,7 +41,7 @@ public final class LevelNotes {
     }
 
     boolean hasRoom() {
-        return ambiguous.size() < AmbiguousKeys.MOST;
+        return ambiguous.size() < MOST_AMBIGUOUS;
     }
 
     void addAmbiguous(String words) {
