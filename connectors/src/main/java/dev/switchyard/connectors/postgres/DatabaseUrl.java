@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.switchyard.cli.Failure;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -21,16 +23,26 @@ public final class DatabaseUrl {
     private static final Pattern FORM =
             Pattern.compile("(?:jdbc:)?postgres(?:ql)?://(?:([^:@/]*)(?::([^/]*))?@)?([^/?@]+)/?([^?]*)(?:\\?(.*))?");
 
+    private static final Pattern HOST = Pattern.compile("(?:\\[[^\\]]*]|[^:]*)(?::\\d{1,5})?");
+
     /** One for each host. Given several at once, the driver finds no line of the password file for them. */
     private final List<String> jdbcUrls;
 
-    private final LibpqSettings.ForDriver settings;
+    private final LibpqSettings asked;
+    private LibpqSettings.ForDriver settings;
 
     /** @param environment its {@code PG} variables stand in for what the URL leaves out */
     public DatabaseUrl(String url, Map<String, String> environment) {
         Matcher parts = FORM.matcher(url.strip());
         if (!parts.matches()) {
             throw Failure.wrongCall("the database must be a URL such as postgresql://USER@HOST:5432/NAME");
+        }
+        // The driver logs a host or a name that it cannot read, and that may be part of a password.
+        if (!Stream.of(parts.group(3).split(",", -1)).allMatch(HOST.asMatchPredicate())
+                || parts.group(4).contains("@")
+                || parts.group(4).contains("/")) {
+            throw Failure.wrongCall(
+                    "the database URL has a wrong host, port or name. In a password or a name, write / as %2F, ? as %3F and @ as %40");
         }
         String port = environment.getOrDefault("PGPORT", "");
         String name = parts.group(4).isEmpty()
@@ -40,13 +52,25 @@ public final class DatabaseUrl {
                 .map(host -> port.isEmpty() || host.matches(".*:\\d+") ? host : host + ":" + port)
                 .map(host -> "jdbc:postgresql://" + host + "/" + name)
                 .toList();
-        settings = settings(parts, environment).forDriver();
+        asked = settings(parts, environment);
+        settings = asked.forDriver();
         if (jdbcUrls.stream().anyMatch(each -> Driver.parseURL(each, settings.properties()) == null)) {
             throw Failure.wrongCall("the database URL has a wrong port or name");
         }
     }
 
+    /** Whether a password would go to a server that nothing has checked, because nobody chose otherwise. */
+    boolean trustsAnyServerByDefault() {
+        return !settings.properties().containsKey("sslmode")
+                && !settings.properties().containsKey("ssl")
+                && !jdbcUrls.stream().allMatch(url -> url.matches(".*//(localhost|127\\.0\\.0\\.1|\\[::1])[:/].*"));
+    }
+
     public Connection connect() throws SQLException {
+        String key = settings.properties().getProperty("sslkey");
+        if (key != null && Files.notExists(Path.of(key))) {
+            settings = asked.forDriver(); // A converted key does not outlast the cleaning of the temporary folder.
+        }
         System.setProperty("org.postgresql.pgpassfile", settings.passwordFile());
         StringJoiner said = new StringJoiner("\n");
         SQLException last = null;

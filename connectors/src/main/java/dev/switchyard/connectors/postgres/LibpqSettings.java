@@ -1,18 +1,26 @@
 package dev.switchyard.connectors.postgres;
 
 import dev.switchyard.cli.Failure;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGProperty;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns psql's parameters and environment into the JDBC driver's. The driver ignores what it does not know, which could
  * send a password in plain text, so a setting that cannot be honoured is refused.
  */
 final class LibpqSettings {
+    private static final Logger LOG = LoggerFactory.getLogger(LibpqSettings.class);
+
     private record Setting(String variable, String parameter, String driver) {}
 
     private static final List<Setting> HONOURED = List.of(
@@ -98,12 +106,13 @@ final class LibpqSettings {
                 .orElse(parameter);
         if (PGProperty.forName(name) == null) {
             // Anything else may be part of a password that was not escaped.
-            String shown = parameter.matches("[a-zA-Z_]{1,40}") ? " '" + parameter + "'" : "";
+            String shown = parameter.matches("[a-zA-Z_]{1,40}") && !value.contains("@") ? " '" + parameter + "'" : "";
             throw Failure.wrongCall("the sink cannot honour the database URL's parameter" + shown + ": remove it");
         }
         properties.put(name, value);
     }
 
+    /** It reads the files as they are now. */
     ForDriver forDriver() {
         String target = properties.getProperty("targetServerType", "any");
         if (!WRITABLE.contains(target)) {
@@ -111,10 +120,27 @@ final class LibpqSettings {
                     "target_session_attrs is '" + target + "', but the sink must write: use read-write");
         }
         properties.put("targetServerType", "primary");
+        Properties driver = new Properties();
+        driver.putAll(properties);
         LibpqTlsFiles files = new LibpqTlsFiles(home.resolve(".postgresql"));
-        files.trustServerAsPsqlWould(properties);
-        String advice = files.presentClientAsPsqlWould(properties);
-        return new ForDriver(properties, passwordFile, advice);
+        files.trustServerAsPsqlWould(driver);
+        String advice = files.presentClientAsPsqlWould(driver);
+        return new ForDriver(driver, othersHaveAccess(Path.of(passwordFile)) ? "/dev/null" : passwordFile, advice);
+    }
+
+    /** Then psql ignores it. */
+    private static boolean othersHaveAccess(Path passwords) {
+        try {
+            if (!Files.isRegularFile(passwords)
+                    || PosixFilePermissions.toString(Files.getPosixFilePermissions(passwords))
+                            .endsWith("------")) {
+                return false;
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        LOG.warn("The password file {} is ignored, since others have access to it: run chmod 600 on it", passwords);
+        return true;
     }
 
     private static String variable(Map<String, String> environment, String name, String fallback) {

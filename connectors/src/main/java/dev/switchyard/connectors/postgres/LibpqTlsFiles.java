@@ -9,8 +9,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
+import java.sql.SQLException;
 import java.util.Properties;
 import java.util.regex.Pattern;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.pkcs.PKCSException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,7 +44,7 @@ record LibpqTlsFiles(Path folder) {
         }
     }
 
-    /** Returns what to do about a key that the driver cannot read, should the login fail; null if there is none. */
+    /** Returns what to do about a key that cannot be read, should the login fail; null if there is none. */
     @Nullable
     String presentClientAsPsqlWould(Properties driver) {
         useIfPresent(driver, "sslcert", "postgresql.crt");
@@ -53,7 +56,7 @@ record LibpqTlsFiles(Path folder) {
         }
         try (InputStream certificate = Files.newInputStream(Path.of(driver.getProperty("sslcert")))) {
             if (OTHER_PEM.matcher(Files.readString(key, ISO_8859_1)).find()) {
-                return "The sink cannot read the key " + key + ". Convert it with `openssl pkcs8 -topk8 -nocrypt`.";
+                return convert(driver, key);
             }
             driver.put("sslkey", key.toString());
             String algorithm = CertificateFactory.getInstance("X.509")
@@ -65,6 +68,15 @@ record LibpqTlsFiles(Path folder) {
             // The driver says so, if the server asks for a certificate.
         }
         return null;
+    }
+
+    private static @Nullable String convert(Properties driver, Path key) {
+        try {
+            TraditionalKey.giveTo(driver, key);
+            return null;
+        } catch (IOException | OperatorCreationException | PKCSException | SQLException e) {
+            return "The sink cannot read the key " + key + ": " + e.getMessage();
+        }
     }
 
     private void useIfPresent(Properties driver, String property, String name) {

@@ -35,10 +35,11 @@ class SinkLoginTest {
             openssl genpkey -algorithm EC -pkeyopt ec_paramgen_curve:P-256 -out ec.key; sign ec holder
             openssl rsa -in rsa.key -traditional -out old.key
             openssl rsa -in rsa.key -aes256 -passout pass:word -out locked.key
+            openssl rsa -in rsa.key -traditional -aes256 -passout pass:word -out old-locked.key
             printf '[ca]\\ndefault_ca=c\\n[c]\\ndatabase=index\\ndefault_md=sha256\\ndefault_crl_days=2\\n' > ca.conf; touch index
             openssl ca -config ca.conf -cert ca.crt -keyfile ca.key -revoke server.crt
             openssl ca -config ca.conf -cert ca.crt -keyfile ca.key -gencrl -out revoked.crl
-            echo "localhost:$1:*:app:sample" > pgpass""";
+            echo "localhost:$1:*:app:sample" > pgpass; cp pgpass open-pgpass; chmod 644 open-pgpass""";
 
     @RegisterExtension
     static final Children CHILDREN = new Children();
@@ -111,6 +112,12 @@ class SinkLoginTest {
             true  | holder@HOST/postgres                               | | PGSSLCERT=FILES/rsa.crt PGSSLKEY=FILES/rsa.key
             true  | holder@HOST/postgres                               | | PGSSLCERT=FILES/ec.crt PGSSLKEY=FILES/ec.key
             true  | app:sample@HOST/postgres                           | rsa.crt=.postgresql/postgresql.crt old.key=.postgresql/postgresql.key |
+            true  | holder@HOST/postgres                               | rsa.crt=.postgresql/postgresql.crt old.key=.postgresql/postgresql.key |
+            true  | holder@HOST/postgres                               | | PGSSLCERT=FILES/rsa.crt PGSSLKEY=FILES/old.key
+            true  | holder@HOST/postgres?sslpassword=word              | | PGSSLCERT=FILES/rsa.crt PGSSLKEY=FILES/locked.key
+            true  | holder@HOST/postgres?sslpassword=word              | | PGSSLCERT=FILES/rsa.crt PGSSLKEY=FILES/old-locked.key
+            false | holder@HOST/postgres?sslpassword=wrong             | | PGSSLCERT=FILES/rsa.crt PGSSLKEY=FILES/locked.key
+            false | app@HOST/postgres                                  | | PGPASSFILE=FILES/open-pgpass
             """)
     void theSinkLogsInJustWherePsqlDoes(boolean logsIn, String target, String copies, String variables)
             throws Exception {
@@ -122,20 +129,6 @@ class SinkLoginTest {
         } else {
             assertThatThrownBy(() -> logIn(target, environment)).isInstanceOfAny(SQLException.class, Failure.class);
         }
-    }
-
-    @ParameterizedTest
-    @CsvSource(delimiter = '|', textBlock = """
-            holder@HOST/postgres                  | rsa.crt=.postgresql/postgresql.crt old.key=.postgresql/postgresql.key |
-            holder@HOST/postgres                  | | PGSSLCERT=FILES/rsa.crt PGSSLKEY=FILES/old.key
-            holder@HOST/postgres?sslpassword=word | | PGSSLCERT=FILES/rsa.crt PGSSLKEY=FILES/locked.key
-            """)
-    void aKeyThatOnlyPsqlCanReadIsNamedWithTheWayToConvertIt(String target, String copies, String variables)
-            throws Exception {
-        Map<String, String> environment = prepare(copies, variables);
-
-        assertThat(psqlLogsIn(target, environment)).isTrue();
-        assertThatThrownBy(() -> logIn(target, environment)).hasMessageContaining("openssl pkcs8");
     }
 
     private Map<String, String> prepare(String copies, String variables) throws IOException {
