@@ -29,6 +29,7 @@ class LayersTest {
             "control",
             "backup",
             "level",
+            "invoice",
             "ledger",
             "feed",
             "archive",

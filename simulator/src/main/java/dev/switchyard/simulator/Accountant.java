@@ -1,6 +1,7 @@
 package dev.switchyard.simulator;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.core.invoice.Obstacles;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
@@ -124,11 +125,15 @@ final class Accountant {
         }
     }
 
-    /** With {@code --allow-incomplete} the command warns of a flaw and goes on, but then promises nothing, unless only levels are in doubt. */
+    /** With {@code --allow-incomplete} the command warns of a flaw and goes on, but then promises nothing, unless only windows are lost or levels in doubt. */
     private JsonNode fitStanding(Wanted wanted) {
         JsonNode standing = get(about("/v1/invoice-standing", wanted)).json();
         int allowed = wanted.allowIncomplete && standing.has("levels_in_doubt") ? 1 : 0;
-        require(!standing.has("awaited") && standing.required("flaws").size() <= allowed, standing);
+        long flaws = standing.required("flaws")
+                .valueStream()
+                .filter(flaw -> !(wanted.allowIncomplete && flaw.asText().endsWith(Obstacles.LOST)))
+                .count();
+        require(!standing.has("awaited") && flaws <= allowed, standing);
         return standing;
     }
 

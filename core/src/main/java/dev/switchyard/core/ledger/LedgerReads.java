@@ -5,6 +5,7 @@ import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.invoice.Obstacles;
 import dev.switchyard.core.ledger.reply.AsOf;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.LedgerVitals;
@@ -18,7 +19,6 @@ import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.level.LevelDoubt;
 import dev.switchyard.core.level.LevelHistory;
 import dev.switchyard.core.level.LevelQuery;
-import dev.switchyard.core.level.LevelSpan;
 import dev.switchyard.core.revision.AbsentOwners;
 import dev.switchyard.core.revision.BackfillStanding;
 import dev.switchyard.core.revision.Cut;
@@ -37,7 +37,6 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -195,22 +194,10 @@ public final class LedgerReads {
         InvoiceStanding standing = unfinished
                 .standingOf(query, adjustments().newest(), query.runs().stream().allMatch(this::isSealed))
                 .lackingCorrectionsAfter(Era.firstLossAfter(fromS, restoration.eras(), restoration.completeFromS()));
-        LevelHistory levels = levels();
-        if (levels == null || query.runs().isEmpty()) {
-            return standing;
-        }
-        LevelSpan span = new LevelSpan(query.runs(), settings.windowsS());
-        long firstS = levels.mayPrecedeFounding() ? span.earliestS() : levels.sinceS();
-        InvoiceStanding.Query earlier = new InvoiceStanding.Query(query.tenant(), span.before(firstS));
-        return standing.withLevels(
-                unfinished.standingOf(earlier, 0, true).awaited(),
-                Head.newestNumber(revisions.heads()),
-                levels.doubts(revisions.unfinished()).stream()
-                        .filter(doubt ->
-                                span.fromS() < doubt.untilS() && doubt.lost().meets(earlier.cells()))
-                        .max(Comparator.comparingLong(LevelDoubt::untilS))
-                        .map(LevelDoubt::describe)
-                        .orElse(null));
+        History history = historyWithLevels();
+        return history == null || query.runs().isEmpty()
+                ? standing
+                : new Obstacles(history, revisions.unfinished(), settings).withLevels(standing, query);
     }
 
     /** Quick. The result does the rest on any thread, and is empty if the cluster has no levels. */
@@ -225,14 +212,17 @@ public final class LedgerReads {
                 || restoration.eras().stream().anyMatch(era -> era.routing().hasLevels());
     }
 
-    /** Null if no build has ever defined one, and while a restore is awaited. */
     private @Nullable LevelHistory levels() {
+        History history = historyWithLevels();
+        return history == null ? null : new LevelHistory(history, settings);
+    }
+
+    /** Null if no build has ever defined one, and while a restore is awaited. */
+    private @Nullable History historyWithLevels() {
         History history = hasLevels() ? book.history() : null;
         return history == null
                 ? null
-                : new LevelHistory(
-                        history.with(new Era.Corrections(restoration.inheritedPosition(), revisions.heads())),
-                        settings);
+                : history.with(new Era.Corrections(restoration.inheritedPosition(), revisions.heads()));
     }
 
     private List<Order> dueOrders() {

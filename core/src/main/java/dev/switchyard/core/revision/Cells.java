@@ -25,6 +25,9 @@ public record Cells(List<Edge> edges) {
     /** The set has these tenants from this window until the next edge. */
     public record Edge(Window first, Tenants tenants) {}
 
+    /** Windows in all of which the set has the same tenants. */
+    public record Stretch(WindowRun windows, Tenants tenants) {}
+
     public static Cells of(List<WindowRun> runs, Tenants tenants) {
         return runs.stream()
                 .filter(run -> run.fromS() < run.toS())
@@ -100,6 +103,18 @@ public record Cells(List<Edge> edges) {
             }
         }
         return runs;
+    }
+
+    public List<Stretch> stretches() {
+        List<Stretch> stretches = new ArrayList<>();
+        for (int i = 0; i < edges.size(); i++) {
+            Edge edge = edges.get(i);
+            if (edge.tenants.any()) {
+                long toS = edges.get(i + 1).first.startS();
+                stretches.add(new Stretch(new WindowRun(edge.first.sizeS(), edge.first.startS(), toS), edge.tenants));
+            }
+        }
+        return stretches;
     }
 
     /** From the start of its first window to the end of its last. It must have some. */

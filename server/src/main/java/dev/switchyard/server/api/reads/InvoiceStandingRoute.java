@@ -10,6 +10,7 @@ import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ledger.PartlyRestored;
 import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.ledger.Tiling;
+import dev.switchyard.server.ledger.WholeStanding;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,18 +24,8 @@ public record InvoiceStandingRoute(RemoteLedger ledger, Settings settings) {
     private CompletableFuture<Response> get(Request request) {
         String tenant = request.visibleTenant();
         return runs(request)
-                .thenCompose(runs -> standing(new InvoiceStanding.Query(tenant, runs)))
+                .thenCompose(runs -> new WholeStanding(ledger, settings).of(new InvoiceStanding.Query(tenant, runs)))
                 .thenApply(Response::json);
-    }
-
-    /** Only the logs know of backfills that the ledger lacks, so they speak first. */
-    private CompletableFuture<InvoiceStanding> standing(InvoiceStanding.Query query) {
-        String tenant = query.tenant();
-        return (tenant == null
-                        ? ledger.backlog().logsBehind()
-                        : ledger.backlog().logsBehind(tenant))
-                .thenCompose(behind -> ledger.invoiceStanding(query)
-                        .thenApply(standing -> behind == 0 ? standing : standing.awaitingBackfills()));
     }
 
     private CompletableFuture<List<WindowRun>> runs(Request request) {

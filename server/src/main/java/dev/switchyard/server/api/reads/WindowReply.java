@@ -1,6 +1,7 @@
 package dev.switchyard.server.api.reads;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.switchyard.core.invoice.Obstacles;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
@@ -99,13 +100,11 @@ final class WindowReply {
     /** Null while the window is pending. An expired one must not pass for pending or for empty, nor an incomplete one for final. */
     static @Nullable WindowHeader headerOf(WindowRows view, boolean incompleteWanted) {
         if (view.expired()) {
-            throw new Problem(410, "the window " + view.window() + " is past its retention, and has been deleted");
+            throw new Problem(410, Obstacles.describeExpired(view.window()));
         }
         if (view.origin() == Origin.INCOMPLETE && !incompleteWanted) {
             throw new Problem(
-                    410,
-                    "the window " + view.window()
-                            + " was not sealed in the backup that this cluster was restored from, so events may be lost; add incomplete=true to read what there is");
+                    410, Obstacles.describeLost(view.window()) + "; add incomplete=true to read what there is");
         }
         return view.header();
     }
