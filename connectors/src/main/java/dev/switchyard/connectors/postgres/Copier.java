@@ -4,17 +4,14 @@ import dev.switchyard.client.api.Adjustments.Adjustment;
 import dev.switchyard.client.api.Changes.Change;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.connectors.AdjustmentPages;
-import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.connectors.Csv;
 import dev.switchyard.connectors.Line;
-import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Window;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,8 +20,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
-/** Brings one schema up to date, over connections that its caller opens and closes. */
+/** Copies the cluster's two feeds to one schema, over connections that its caller opens and closes. */
 final class Copier {
     private static final int CHANGES_A_PAGE = 500;
 
@@ -32,7 +30,6 @@ final class Copier {
     private final Schema schema;
     private final Sql sql;
     private final Staging adjustments;
-    private final MergedValues merged;
     private final List<WindowWriter> writers = new ArrayList<>();
     private final Executor threads;
 
@@ -46,8 +43,7 @@ final class Copier {
                 sql,
                 "adjustments",
                 "position bigint, window_s bigint, window_start timestamptz, reason text, version text, at timestamptz, state json");
-        merged = new MergedValues(api, sql);
-        connections.forEach(connection -> writers.add(new WindowWriter(api, connection)));
+        connections.forEach(connection -> writers.add(new WindowWriter(api, connection, schema)));
     }
 
     /** Stores every change made before this call, and returns how many were wanted. */
@@ -63,6 +59,7 @@ final class Copier {
             if (!page.isEmpty()) {
                 schema.advance(
                         Schema.Position.WINDOWS, page.get(page.size() - 1).position());
+                sql.commit();
             }
         } while (page.size() == CHANGES_A_PAGE);
         return stored;
@@ -96,9 +93,9 @@ final class Copier {
      * from its first on are one transaction.
      *
      * @param withLast runs in the last transaction, before that has any lock
+     * @param withNew runs just before each commit of new ones, and is told whether that is the last
      */
-    long copyAdjustments(long throughPosition, Instant logTime, Map<Long, Long> keptFromS, Runnable withLast) {
-        UnrestatedWindows unrestated = new UnrestatedWindows(sql, schema.selection(), keptFromS);
+    long copyAdjustments(long throughPosition, Instant logTime, Runnable withLast, Consumer<Boolean> withNew) {
         LongAdder stored = new LongAdder();
         AtomicBoolean restated = new AtomicBoolean();
         AdjustmentPages.read(api, schema.position(Schema.Position.ADJUSTMENTS), throughPosition, null, page -> {
@@ -106,44 +103,28 @@ final class Copier {
                 stage(adjustment, logTime);
                 if (adjustment.reason().equals("restated")) {
                     restated.set(true);
-                    unrestated.note(
-                            new Window(
-                                    Durations.parseSeconds(adjustment.window()),
-                                    adjustment.start().getEpochSecond()),
-                            adjustment.position());
                 }
             }
-            if (!restated.get() || page.next() == throughPosition) {
+            boolean last = page.next() == throughPosition;
+            if (!restated.get() || last) {
                 adjustments.finish();
-                if (page.next() == throughPosition) {
+                if (last) {
                     withLast.run();
                 }
-                unrestated.list();
-                stored.add(sql.update(
+                int added = sql.update(
                         "INSERT INTO adjustments (position, window_s, window_start, reason, version, at, state, "
                                 + Staging.LINE_COLUMNS
-                                + ") TABLE pg_temp.incoming_adjustments ON CONFLICT DO NOTHING"));
+                                + ") TABLE pg_temp.incoming_adjustments ON CONFLICT DO NOTHING");
                 schema.advance(Schema.Position.ADJUSTMENTS, page.next());
+                if (added > 0) {
+                    withNew.accept(last);
+                }
+                sql.commit();
+                stored.add(added);
             }
         });
         adjustments.discard(); // Some are left only if another cluster has come to answer.
         return stored.sum();
-    }
-
-    LevelCopiers levels(BackupRecord.Start cluster, long throughPosition) {
-        boolean any =
-                cluster.history().eras().stream().anyMatch(era -> era.routing().hasLevels());
-        return new LevelCopiers(
-                sql,
-                cluster.settings().windowsS().stream()
-                        .filter(sizeS -> any && schema.selection().has(sizeS))
-                        .map(sizeS -> new LevelCopier(api, sql, schema, cluster, sizeS, throughPosition))
-                        .toList());
-    }
-
-    void mergeValues(ClusterFacts cluster, long throughPosition, boolean lastPass) {
-        merged.storeAll(cluster, throughPosition, lastPass);
-        new Members(api, sql).storeAll(throughPosition);
     }
 
     private void stage(Adjustment adjustment, Instant logTime) {

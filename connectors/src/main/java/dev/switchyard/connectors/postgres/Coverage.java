@@ -1,12 +1,17 @@
 package dev.switchyard.connectors.postgres;
 
+import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.invoice.SealedWindows;
 import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.time.Instant;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,22 +47,16 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
             WHERE earliest < until
             ON CONFLICT (window_s, since, reason) DO UPDATE SET until = excluded.until WHERE missed.until < excluded.until""";
 
-    /** The restored cluster's totals are known to lack these, until the operator has seen to them and deleted them. */
-    private static final String MISS_SUPERSEDED = """
-            INSERT INTO missed SELECT window_s, window_start, window_start + window_s * interval '1 s', 'superseded'
-            FROM (SELECT window_s, window_start FROM superseded_totals
-                UNION SELECT window_s, window_start FROM superseded_adjustments) AS aside
-            ON CONFLICT DO NOTHING""";
-
     /** Its rows get no more amendments or adjustments, so they leave the view. */
     void hideDroppedSizes() {
         schema.requireOwned();
         for (long sizeS : settings.windowsS()) {
-            sql.update("INSERT INTO sizes (window_s) VALUES (?) ON CONFLICT DO NOTHING", sizeS);
+            sql.update("INSERT INTO sizes (window_s, restatements) VALUES (?, 0) ON CONFLICT DO NOTHING", sizeS);
             if (!schema.selection().has(sizeS)
                     && sql.update("UPDATE sizes SET copied = false WHERE window_s = ? AND copied", sizeS) > 0) {
                 LOG.warn(
-                        "--window leaves out {}, so adjusted_totals has no rows of that size", Durations.format(sizeS));
+                        "--window leaves out {}, so adjusted_totals has no rows of that size, and period_totals refuses a period that holds such a window",
+                        Durations.format(sizeS));
             }
         }
         sql.commit();
@@ -69,8 +68,7 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
      */
     void noteIncomplete(History history) {
         schema.requireOwned();
-        sql.update("DELETE FROM missed WHERE reason IN ('incomplete', 'unsealed', 'superseded')");
-        sql.update(MISS_SUPERSEDED);
+        sql.update("DELETE FROM missed WHERE reason IN ('incomplete', 'unsealed')");
         Instant backedUp = Era.firstLossAfter(
                 Long.MIN_VALUE, history.eras(), history.newest().completeFromS());
         if (backedUp != null) {
@@ -79,7 +77,7 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
         Inheritance inheritance = new Inheritance(history, settings);
         for (long sizeS : settings.windowsS()) {
             if (schema.selection().has(sizeS)) {
-                inheritance.incomplete(sizeS).forEach(span -> missUncopied(sizeS, span, inheritance));
+                inheritance.windows().incomplete(sizeS).forEach(span -> missUncopied(sizeS, span, inheritance));
             }
         }
         sql.commit();
@@ -92,48 +90,79 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
      * @param logTime by which that read passed over old windows
      */
     void noteCopied(History before, History after, Instant logTime) {
-        schema.requireOwned();
-        for (long sizeS : settings.windowsS()) {
-            if (schema.selection().has(sizeS)) {
-                Instant keptFrom = schema.selection().firstKept(sizeS, logTime);
-                Long expiredS = after.keptFromS().get(sizeS);
-                if (expiredS != null) {
-                    noteExpired(sizeS, expiredS, new Inheritance(after, settings));
-                }
-                // A stuck job or a recompute keeps a window from sealing when it is due.
-                long sealedS = Math.min(before.newest().timeS(), before.newest().sealedThroughS())
-                        - Math.max(settings.latenessS(), settings.graceS());
-                sql.update(
-                        "UPDATE sizes SET sealed_before = ?, kept_from = coalesce(?::timestamptz, '-infinity')"
-                                + " WHERE window_s = ?",
-                        Instant.ofEpochSecond(Window.containing(sizeS, sealedS).startS()),
-                        keptFrom,
-                        sizeS);
+        for (long sizeS : schema.selection().among(settings.windowsS())) {
+            sql.update(
+                    "UPDATE sizes SET kept_from = greatest(kept_from, ?::timestamptz) WHERE window_s = ?",
+                    schema.selection().firstKept(sizeS, logTime),
+                    sizeS);
+            Long expiredS = after.keptFromS().get(sizeS);
+            if (expiredS != null) {
+                noteExpired(sizeS, expiredS, new Inheritance(after, settings));
             }
+            sql.update("UPDATE sizes SET sealed_before = ? WHERE window_s = ?", sealedBefore(before, sizeS), sizeS);
         }
-        sql.commit();
     }
 
-    /** Call it once adjustments are stored too. */
-    void showCopiedSizes() {
-        schema.requireOwned();
-        for (long sizeS : settings.windowsS()) {
-            if (schema.selection().has(sizeS)) {
-                sql.update("UPDATE sizes SET copied = true WHERE window_s = ? AND NOT copied", sizeS);
-            }
-        }
+    /** Of the sizes that have been pruned. */
+    Map<Long, Instant> keptFrom() {
+        Map<Long, Instant> keptFrom = sql
+                .query("SELECT " + Sql.WINDOW + " FROM (SELECT window_s, kept_from AS window_start FROM sizes) AS first"
+                        + " WHERE isfinite(window_start)")
+                .stream()
+                .map(Sql::window)
+                .collect(Collectors.toMap(Window::sizeS, first -> Instant.ofEpochSecond(first.startS())));
         sql.commit();
+        return keptFrom;
+    }
+
+    /** Lets queries have all that a pass has stored. If another sink has stored more meanwhile, what that awaits stays. */
+    void show(History before, BackupRecord.Start cluster, ObstacleSpans obstacles) {
+        for (long sizeS : schema.selection().among(settings.windowsS())) {
+            sql.update(
+                    """
+                    UPDATE sizes SET copied = true, restatements = greatest(restatements, ?),
+                        whole_before = greatest(whole_before, least(?, (SELECT until FROM level_feed WHERE window_s = sizes.window_s))),
+                        awaited = ?::jsonb || CASE WHEN adjustment_position > ? OR whole_before > ? THEN awaited ELSE '[]' END
+                    FROM feed WHERE window_s = ?""",
+                    new Restatements(cluster.history().eras()).count(),
+                    sealedBefore(before, sizeS),
+                    obstacles.awaited(sizeS),
+                    cluster.adjustedThrough(),
+                    sealedBefore(cluster.history(), sizeS),
+                    sizeS);
+        }
+    }
+
+    /** Call it once the older windows of a wider choice are back, unless another sink has pruned since they began there. */
+    void widen(long sizeS, Instant keptFrom, Instant logTime) {
+        if (schema.selection().has(sizeS)) {
+            sql.update(
+                    "UPDATE sizes SET kept_from = coalesce(?::timestamptz, '-infinity') WHERE window_s = ? AND kept_from = ?",
+                    schema.selection().firstKept(sizeS, logTime),
+                    sizeS,
+                    keptFrom);
+        }
+    }
+
+    /** Makes every invoice wait until the next {@link #show}. */
+    void hold(String why) {
+        sql.update("UPDATE sizes SET awaited = ?::jsonb", ObstacleSpans.allAwaited(why));
+    }
+
+    private Instant sealedBefore(History history, long sizeS) {
+        return Instant.ofEpochSecond(new SealedWindows(history, settings)
+                .sealedBeforeS(sizeS, history.eras().size()));
     }
 
     /** A window that the old cluster gave as final stays in {@code known_totals}: there is no other copy. It is listed unless it had sealed before the next cluster was founded. */
-    private void missUncopied(long sizeS, Inheritance.Span span, Inheritance inheritance) {
-        long sinceS = span.sinceS();
+    private void missUncopied(long sizeS, WindowRun span, Inheritance inheritance) {
+        long sinceS = span.fromS();
         for (String found : sql.query(
                 "SELECT " + Sql.WINDOW + " FROM windows"
                         + " WHERE window_s = ? AND window_start >= ? AND window_start < ? ORDER BY window_start",
                 sizeS,
-                Instant.ofEpochSecond(span.sinceS()),
-                Instant.ofEpochSecond(span.untilS()))) {
+                Instant.ofEpochSecond(span.fromS()),
+                Instant.ofEpochSecond(span.toS()))) {
             Window copied = Sql.window(found);
             missIncomplete(sizeS, sinceS, copied.startS());
             sinceS = copied.endS();
@@ -145,20 +174,20 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
                         Instant.ofEpochSecond(copied.endS()));
             }
         }
-        missIncomplete(sizeS, sinceS, span.untilS());
+        missIncomplete(sizeS, sinceS, span.toS());
         sql.update(
                 "INSERT INTO missed SELECT window_s, window_start, window_start + window_s * interval '1 s', 'unsealed'"
                         + " FROM windows WHERE window_s = ? AND window_start >= ? AND window_start < ? AND NOT sealed"
                         + " ON CONFLICT DO NOTHING",
                 sizeS,
-                Instant.ofEpochSecond(span.sinceS()),
-                Instant.ofEpochSecond(span.untilS()));
+                Instant.ofEpochSecond(span.fromS()),
+                Instant.ofEpochSecond(span.toS()));
         LOG.warn(
                 "Windows of {} from {} until {} are incomplete after a restore. The table missed lists those that the"
                         + " schema has no sealed totals of",
                 Durations.format(sizeS),
-                Instant.ofEpochSecond(span.sinceS()),
-                Instant.ofEpochSecond(span.untilS()));
+                Instant.ofEpochSecond(span.fromS()),
+                Instant.ofEpochSecond(span.toS()));
     }
 
     private void missIncomplete(long sizeS, long sinceS, long untilS) {
@@ -178,9 +207,9 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
         sql.update(BOUND_OLDEST, sizeS, first);
         Instant earliest = first;
         boolean missed = false;
-        for (Inheritance.Span span : inheritance.incomplete(sizeS)) {
-            missed |= missUnsealed(sizeS, earliest, Instant.ofEpochSecond(Math.min(span.sinceS(), expiredS)));
-            earliest = Instant.ofEpochSecond(span.untilS());
+        for (WindowRun span : inheritance.windows().incomplete(sizeS)) {
+            missed |= missUnsealed(sizeS, earliest, Instant.ofEpochSecond(Math.min(span.fromS(), expiredS)));
+            earliest = Instant.ofEpochSecond(span.toS());
         }
         missed |= missUnsealed(sizeS, earliest, expired);
         sql.update(MISS_PRUNED, first, expired, sizeS);

@@ -2,21 +2,18 @@ package dev.switchyard.connectors.postgres;
 
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.invoice.SealedWindows;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
-import java.util.ArrayList;
+import java.time.Instant;
 import java.util.List;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Which of a cluster's windows came from a backup, and which may have lost events with an earlier cluster. */
 record Inheritance(History history, Settings settings) {
-    /** An archive that was further behind may lack what no sender still has. */
-    private static final long USUAL_ARCHIVE_LAG_S = 60;
-
-    /** The windows that start in {@code [sinceS, untilS)}. */
-    record Span(long sinceS, long untilS) {}
+    SealedWindows windows() {
+        return new SealedWindows(history, settings);
+    }
 
     /** No earlier window can have had rows. A backup of release 0.3 does not say when its cluster was founded. */
     long firstStartS(long sizeS) {
@@ -30,7 +27,7 @@ record Inheritance(History history, Settings settings) {
     }
 
     boolean isRestored(Window window) {
-        return restoredBy(window) != null;
+        return windows().restoredBy(window) != null;
     }
 
     /**
@@ -38,26 +35,45 @@ record Inheritance(History history, Settings settings) {
      * totals. For an incomplete window, or a restored one that has expired, the cluster has no others.
      */
     boolean keepsCopy(Window window, int sharedEras) {
-        Era era = restoredBy(window);
+        Era era = windows().restoredBy(window);
         boolean expired = !history.kept().has(window);
-        return isIncomplete(window)
+        return windows().isIncomplete(window)
                 || (era != null && (expired || history.eras().indexOf(era) < sharedEras));
     }
 
-    /** Whether this cluster counts again what the last shared era had for the window: from its archive, or as senders repeat it. */
-    boolean countsAgain(Window window, int sharedEras) {
-        List<Era> lost = history.eras().stream()
-                .limit(history.eras().size() - 1L)
-                .skip(Math.max(0, sharedEras - 1))
-                .toList();
-        return !lost.isEmpty()
-                && lost.stream().allMatch(era -> era.relivedFromS() != null)
-                && window.startS() <= lost.get(0).timeS() + USUAL_ARCHIVE_LAG_S;
+    /** The last adjustment that the shared eras handed on. */
+    long sharedPosition(int sharedEras) {
+        Era.Corrections next = sharedEras < history.eras().size()
+                ? history.eras().get(sharedEras).corrections()
+                : null;
+        return next == null ? 0 : next.inheritedPosition();
     }
 
-    boolean isIncomplete(Window window) {
-        Era era = restoredBy(window);
-        return window.startS() < (era == null ? history.newest() : era).completeFromS();
+    /** When the last shared era was backed up. */
+    Instant sharedUntil(int sharedEras) {
+        return Instant.ofEpochSecond(sinceShared(sharedEras).get(0).timeS());
+    }
+
+    /** This cluster has all events that the last shared era had accepted by then. Null unless archives brought them here. */
+    @Nullable
+    Instant archivedThrough(int sharedEras) {
+        List<Era> eras = sinceShared(sharedEras);
+        List<Era> lost = eras.subList(0, eras.size() - 1);
+        return !lost.isEmpty() && lost.stream().allMatch(era -> era.relivedFromS() != null)
+                ? sharedUntil(sharedEras)
+                : null;
+    }
+
+    /** Whether only planned moves led here from the last shared era. */
+    boolean hasOnlyMoved(int sharedEras) {
+        return sinceShared(sharedEras).stream()
+                .allMatch(era -> era.relivedFromS() == null
+                        && era.completeFromS() == history.newest().completeFromS());
+    }
+
+    private List<Era> sinceShared(int sharedEras) {
+        return history.eras()
+                .subList(Math.max(0, sharedEras - 1), history.eras().size());
     }
 
     /** Whether a restored cluster could take events for the window while the one before it could still seal it without them. */
@@ -67,43 +83,5 @@ record Inheritance(History history, Settings settings) {
             long foundedS = foundedS(era);
             return window.startS() < era.completeFromS() && foundedS != 0 && foundedS < settings.sealsAtS(window);
         });
-    }
-
-    List<Span> incomplete(long sizeS) {
-        List<Span> spans = new ArrayList<>();
-        Long sinceS = null;
-        for (long startS : edgesS(sizeS)) {
-            boolean incomplete = isIncomplete(new Window(sizeS, startS));
-            if (incomplete && sinceS == null) {
-                sinceS = startS;
-            } else if (!incomplete && sinceS != null) {
-                spans.add(new Span(sinceS, startS));
-                sinceS = null;
-            }
-        }
-        return spans;
-    }
-
-    /** The starts of the only windows that can differ from the one before. A backup may be years of windows old. */
-    private SortedSet<Long> edgesS(long sizeS) {
-        long sealDelayS = Math.max(settings.latenessS(), settings.graceS());
-        List<Long> timesS = new ArrayList<>();
-        for (Era era : history.eras()) {
-            timesS.add(era.completeFromS() + sizeS - 1);
-            era.routing().epochs().forEach(epoch -> timesS.add(epoch.effectiveFromS() + sizeS - 1));
-            List<Long> ticksS = new ArrayList<>(era.committedS().values());
-            era.holds().values().forEach(held -> ticksS.addAll(held.values()));
-            ticksS.add(era.timeS());
-            ticksS.forEach(tickS -> timesS.add(Math.min(Math.max(tickS, 0), era.timeS()) - sealDelayS));
-        }
-        SortedSet<Long> edgesS = new TreeSet<>();
-        timesS.forEach(
-                timeS -> edgesS.add(Window.containing(sizeS, Math.max(timeS, 0)).startS()));
-        return edgesS;
-    }
-
-    private @Nullable Era restoredBy(Window window) {
-        List<Era> eras = history.eras();
-        return Era.thatSealed(window, eras.subList(0, eras.size() - 1), settings);
     }
 }

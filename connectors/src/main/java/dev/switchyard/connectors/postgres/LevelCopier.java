@@ -7,6 +7,7 @@ import dev.switchyard.connectors.WindowLevels;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.invoice.SealedWindows;
 import dev.switchyard.core.level.Corrected;
 import dev.switchyard.core.level.LevelHistory;
 import dev.switchyard.core.revision.Head;
@@ -15,17 +16,22 @@ import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the table {@code levels} for one size of window. A level has a value in windows with no event, and a correction
  * changes every later one. So it follows no feed: it goes through the sealed windows in order, and after a correction
  * replaces those from there on. Each step counts only if {@code level_feed} is still as it was read.
+ * Rows are only ever replaced in place, and those of incomplete windows stay as the lost cluster gave them.
  */
 final class LevelCopier implements AutoCloseable {
     private static final int MOST_NAMED_TENANTS = 256;
@@ -33,15 +39,30 @@ final class LevelCopier implements AutoCloseable {
     /** One backfill with a time of 1970 must not have the sink fill every window since. */
     private static final long MOST_WINDOWS_BEFORE_HISTORY = 100_000;
 
+    /** Takes a condition on windows, and the name of the table with their new rows. */
+    private static final String SET_ASIDE = """
+            WITH aside AS (
+                INSERT INTO superseded_levels SELECT ?, ?, window_start, tenant, meter, dimensions, coalesce(old.value, 0)
+                FROM (SELECT * FROM levels WHERE window_s = ? AND %1$s) AS old
+                FULL JOIN (SELECT * FROM %2$s WHERE %1$s) AS new USING (window_start, tenant, meter, dimensions)
+                WHERE coalesce(old.value, 0) <> coalesce(new.value, 0)
+                RETURNING window_s, window_start)
+            INSERT INTO missed SELECT DISTINCT *, window_start + window_s * interval '1 s', 'superseded' FROM aside
+            ON CONFLICT DO NOTHING""";
+
     private final ClusterApi api;
     private final Sql sql;
     private final long sizeS;
     private final BackupRecord.Start cluster;
-    /** Rows of another cluster, founding or selection are made again. */
+    /** A takeover changes it. */
     private final String source;
 
     private final Staging staging;
-    private final DoubtedLevels doubted;
+    private final List<WindowRun> incomplete;
+    /** Those of earlier clusters that the size has not had. */
+    private final Collection<Head> unseen;
+
+    private final long inheritedUntilS;
     private final Corrected wanted;
     private final long firstS;
     private final long sinceS;
@@ -58,64 +79,62 @@ final class LevelCopier implements AutoCloseable {
     private record Replacement(
             long lackingFromS, WindowRun windows, @Nullable Set<String> tenants, WindowLevels values) {}
 
-    LevelCopier(ClusterApi api, Sql sql, Schema schema, BackupRecord.Start cluster, long sizeS, long throughPosition) {
+    LevelCopier(
+            ClusterApi api,
+            Sql sql,
+            Schema schema,
+            BackupRecord.Start cluster,
+            long sizeS,
+            long throughPosition,
+            Instant logTime) {
         this.api = api;
         this.sql = sql;
         this.sizeS = sizeS;
         this.cluster = cluster;
         History history = cluster.history();
-        source = cluster.clusterId() + " " + history.foundedS() + " " + schema.selection();
         staging = new Staging(sql, "levels_" + sizeS, "window_start timestamptz");
         wanted = new Corrected(
                 throughPosition, Head.newestNumber(history.newest().heads().toList()));
-        Instant firstKept = schema.selection()
-                .firstKept(sizeS, Instant.ofEpochSecond(history.newest().timeS()));
-        firstS = firstKept == null
-                ? Long.MIN_VALUE
-                : Window.containing(sizeS, firstKept.getEpochSecond() - 1).endS();
+        Instant firstKept = schema.selection().firstKept(sizeS, logTime);
+        firstS = firstKept == null ? Long.MIN_VALUE : firstKept.getEpochSecond();
+        sinceS = Math.max(firstS, new LevelHistory(history, cluster.settings()).sinceS());
+        incomplete = new SealedWindows(history, cluster.settings()).incomplete(sizeS);
         schema.requireOwned();
-        LevelHistory levels = new LevelHistory(history, cluster.settings());
-        sinceS = Math.max(firstS, levels.sinceS());
-        begin();
-        doubted = new DoubtedLevels(
-                sql,
+        // With no correction, so that the first one finds the backfills from before the first window.
+        sql.update(
+                "INSERT INTO level_feed VALUES (?, ?, ?, 0, 0) ON CONFLICT DO NOTHING",
                 sizeS,
-                levels.doubts(cluster.unfinished()),
-                history.newest().timeS());
-        doubted.add();
-        String[] feed = sql.query(
-                        "SELECT concat_ws(' ', extract(epoch FROM until)::bigint, position, restatements) FROM level_feed WHERE window_s = ?",
-                        sizeS)
-                .get(0)
-                .split(" ", -1);
+                source(cluster),
+                Instant.ofEpochSecond(sinceS));
+        sql.update("""
+                UPDATE sizes SET whole_before = until FROM level_feed
+                WHERE sizes.window_s = level_feed.window_s AND sizes.window_s = ? AND whole_before > until""", sizeS);
+        String[] feed = sql.query("""
+                        SELECT concat_ws(' ', extract(epoch FROM until)::bigint, position, restatements,
+                            extract(epoch FROM greatest(until, inherited_until))::bigint, source)
+                        FROM level_feed WHERE window_s = ?""", sizeS).get(0).split(" ", 5);
+        unseen = new Restatements(history.eras())
+                .ofFirst(history.eras().size() - 1)
+                .unseenBy(sql, sizeS);
         sql.commit();
         untilS = Long.parseLong(feed[0]);
         stored = new Corrected(Long.parseLong(feed[1]), Long.parseLong(feed[2]));
+        inheritedUntilS = Long.parseLong(feed[3]);
+        source = feed[4];
     }
 
-    /** With no correction, so that the first one finds the backfills from before the first window. What the cluster no longer has stays. */
-    private void begin() {
-        Instant keptFrom = keptFromS() == Long.MIN_VALUE ? null : Instant.ofEpochSecond(keptFromS());
-        int begun = sql.update("""
-                INSERT INTO level_feed VALUES (?, ?, ?, 0, 0) ON CONFLICT (window_s) DO UPDATE
-                SET source = excluded.source, position = 0, restatements = 0,
-                    until = greatest(excluded.until, least(level_feed.until, coalesce(?::timestamptz, '-infinity')))
-                WHERE level_feed.source <> excluded.source""", sizeS, source, Instant.ofEpochSecond(sinceS), keptFrom);
-        if (begun > 0) {
-            sql.update(
-                    "DELETE FROM levels WHERE window_s = ? AND window_start >= coalesce(?::timestamptz, '-infinity')",
-                    sizeS,
-                    keptFrom);
-        }
+    static String source(BackupRecord.Start cluster) {
+        return cluster.clusterId() + " " + cluster.history().foundedS();
     }
 
-    private long keptFromS() {
-        return cluster.history().keptFromS().getOrDefault(sizeS, Long.MIN_VALUE);
+    /** The cluster gives no level of an earlier window. */
+    private long earliestS() {
+        return Math.max(cluster.history().kept().fromS(sizeS), sinceS - MOST_WINDOWS_BEFORE_HISTORY * sizeS);
     }
 
     /** Asks for what the corrections since the last pass have changed. */
     void fetchCorrection() {
-        if (stored.equals(wanted)
+        if ((stored.equals(wanted) && unseen.isEmpty())
                 || stored.position() > wanted.position()
                 || stored.restatements() > wanted.restatements()) {
             return;
@@ -138,10 +157,9 @@ final class LevelCopier implements AutoCloseable {
                         .filter(each -> Aggregate.LEVEL.toString().equals(each.aggregate()))
                         .forEach(each ->
                                 changed.accept(each.tenant(), each.start().getEpochSecond())));
-        cluster.history()
-                .newest()
-                .heads()
-                .filter(head -> head.number() > stored.restatements())
+        Stream.concat(
+                        unseen.stream(),
+                        cluster.history().newest().heads().filter(head -> head.number() > stored.restatements()))
                 .forEach(head -> changed.accept(head.tenant(), Math.max(head.fromS(), firstStoredS())));
         correction = fetch(
                 fromS[0],
@@ -151,20 +169,18 @@ final class LevelCopier implements AutoCloseable {
                         : tenants.stream().map(Objects::requireNonNull).collect(Collectors.toSet()));
     }
 
-    /** A restatement that makes no adjustment changes no level before this. */
+    /** No earlier window has a level, unless an adjustment that is still to be stored gives it one. */
     private long firstStoredS() {
-        String first = sql.query(
-                        "SELECT extract(epoch FROM least(min(window_start), ?))::bigint FROM levels WHERE window_s = ?",
-                        Instant.ofEpochSecond(sinceS),
-                        sizeS)
+        String first = sql.query("""
+                        SELECT extract(epoch FROM least(?, (SELECT min(window_start) FROM levels WHERE window_s = ?), (
+                            SELECT min(window_start) FROM adjustments WHERE window_s = ? AND window_start < ? AND aggregate = 'level')))::bigint""", Instant.ofEpochSecond(sinceS), sizeS, sizeS, Instant.ofEpochSecond(sinceS))
                 .get(0);
         sql.commit();
         return Long.parseLong(first);
     }
 
     private Replacement fetch(long fromS, long toS, @Nullable Set<String> tenants) {
-        long earliestS = Math.max(keptFromS(), sinceS - MOST_WINDOWS_BEFORE_HISTORY * sizeS);
-        WindowRun kept = new WindowRun(sizeS, Math.min(toS, Math.max(fromS, earliestS)), toS);
+        WindowRun kept = new WindowRun(sizeS, Math.min(toS, Math.max(fromS, earliestS())), toS);
         return new Replacement(fromS, kept, tenants, WindowLevels.fetch(api, kept, tenants, wanted, false));
     }
 
@@ -183,27 +199,39 @@ final class LevelCopier implements AutoCloseable {
         }
     }
 
-    /** Adds the windows that have sealed since the last pass. Returns false if another sink got in the way. */
-    boolean extend() {
+    /** False if another sink has got in the way. */
+    boolean isCorrected() {
+        return !overtaken && stored.equals(wanted);
+    }
+
+    /** Adds the windows that a narrower choice had left out, and those that have sealed since the last pass. */
+    void extend(Map<Long, Instant> keptFrom) {
+        Instant pruned = keptFrom.get(sizeS);
+        if (pruned != null) {
+            long prunedS = Math.min(untilS, pruned.getEpochSecond());
+            for (long fromS = Math.max(firstS, firstStoredS());
+                    fromS < prunedS && isCorrected();
+                    fromS = stepS(fromS)) {
+                extend(fromS, Math.min(prunedS, stepS(fromS)));
+            }
+        }
         Era own = cluster.history().newest();
         long delayS =
                 Math.max(cluster.settings().latenessS(), cluster.settings().graceS());
         long sealedS = Window.containing(sizeS, Math.min(own.timeS(), own.sealedThroughS()) - delayS)
                 .startS();
-        while (!overtaken && stored.equals(wanted) && untilS + sizeS + delayS <= own.timeS()) {
+        while (isCorrected() && untilS + sizeS + delayS <= own.timeS()) {
             long fromS = Math.max(firstS, untilS);
-            long toS = Math.max(
-                    fromS + sizeS,
-                    Math.min(sealedS, Math.max(fromS, keptFromS()) + sizeS * WindowLevels.WINDOWS_A_REQUEST));
+            long toS = Math.max(fromS + sizeS, Math.min(sealedS, stepS(fromS)));
             if (!extend(fromS, toS)) {
                 break;
             }
         }
-        boolean isUpToDate = !overtaken && stored.equals(wanted);
-        if (isUpToDate) {
-            doubted.dropOthers();
-        }
-        return isUpToDate;
+    }
+
+    /** Where one request from there ends. */
+    private long stepS(long fromS) {
+        return Math.max(fromS, earliestS()) + sizeS * WindowLevels.WINDOWS_A_REQUEST;
     }
 
     /** Returns whether they have sealed. */
@@ -235,7 +263,7 @@ final class LevelCopier implements AutoCloseable {
         Instant to = Instant.ofEpochSecond(next.windows.toS());
         if (sql.update(
                         """
-                UPDATE level_feed SET until = ?, position = ?, restatements = ?
+                UPDATE level_feed SET until = greatest(until, ?), position = ?, restatements = ?
                 WHERE window_s = ? AND source = ? AND until = ? AND position = ? AND restatements = ?""",
                         to,
                         wanted.position(),
@@ -259,15 +287,39 @@ final class LevelCopier implements AutoCloseable {
                 : Json.MAPPER
                         .valueToTree(next.tenants.stream().map(Staging::escape).toList())
                         .toString();
-        sql.update("""
-                DELETE FROM levels WHERE window_s = ? AND window_start >= ? AND window_start < ?
-                AND coalesce(?::jsonb @> to_jsonb(tenant), true)""", sizeS, from, to, tenants);
+        String incoming = "pg_temp.incoming_levels_" + sizeS;
+        long inheritedToS = Math.min(inheritedUntilS, next.windows.toS());
+        if (untilS < inheritedToS) {
+            sql.update(
+                    SET_ASIDE.formatted(complete(next.windows.fromS(), inheritedToS), incoming),
+                    cluster.clusterId(),
+                    sizeS,
+                    sizeS);
+        }
+        String replaced = complete(next.windows.fromS(), next.windows.toS());
         sql.update(
-                "INSERT INTO levels SELECT ?, window_start, tenant, meter, dimensions, value FROM pg_temp.incoming_levels_"
-                        + sizeS,
+                "DELETE FROM levels WHERE window_s = ? AND coalesce(?::jsonb @> to_jsonb(tenant), true) AND "
+                        + replaced,
+                sizeS,
+                tenants);
+        sql.update(
+                "INSERT INTO levels SELECT ?, window_start, tenant, meter, dimensions, value FROM " + incoming
+                        + " WHERE " + replaced,
                 sizeS);
-        untilS = next.windows.toS();
+        untilS = Math.max(untilS, next.windows.toS());
         stored = wanted;
+    }
+
+    /** The condition for those windows between two times that are not incomplete. */
+    private String complete(long fromS, long toS) {
+        return between(fromS, toS)
+                + incomplete.stream()
+                        .map(span -> " AND NOT " + between(span.fromS(), span.toS()))
+                        .collect(Collectors.joining());
+    }
+
+    private static String between(long fromS, long toS) {
+        return "(window_start >= to_timestamp(" + fromS + ") AND window_start < to_timestamp(" + toS + "))";
     }
 
     @Override

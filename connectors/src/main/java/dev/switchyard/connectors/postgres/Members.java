@@ -5,6 +5,7 @@ import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.connectors.Line;
 import dev.switchyard.connectors.SumOnDisk;
 import dev.switchyard.connectors.WindowLevels;
+import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.rows.RowKey;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.job.Aggregate;
@@ -53,19 +54,22 @@ final class Members {
         staging = new Staging(sql, "members", "member text");
     }
 
-    void storeAll(long throughPosition) {
-        List<String> due = sql.query(DUE, throughPosition);
+    /** The members of a window that the cluster no longer has stay as they are, and {@code period_totals} refuses those that are stale. */
+    void storeAll(BackupRecord.Start cluster) {
+        List<Window> due = sql.query(DUE, cluster.adjustedThrough()).stream()
+                .map(Sql::window)
+                .filter(cluster.history().kept()::has)
+                .toList();
         sql.commit();
-        for (String window : due) {
+        for (Window window : due) {
             try (SumOnDisk rows = new SumOnDisk()) {
-                store(Sql.window(window), throughPosition, rows);
+                store(window, cluster.adjustedThrough(), rows);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         }
     }
 
-    /** A window that the cluster no longer has gets no members, so {@code period_totals} refuses its distinct counts. */
     private void store(Window window, long throughPosition, SumOnDisk rows) throws IOException {
         Instant start = Instant.ofEpochSecond(window.startS());
         // A backfill can be copied before its window has sealed. The schema then does not know all of the tenants.
@@ -84,12 +88,10 @@ final class Members {
             }
             rows.forEachStored(this::stage);
         } catch (ApiException e) {
-            if (e.status() == UNSEALED) {
+            if (e.status() == UNSEALED || e.status() == GONE) {
                 return;
             }
-            if (e.status() != GONE) {
-                throw e;
-            }
+            throw e;
         }
         if (!tenants.isEmpty()) {
             staging.finish();
@@ -118,13 +120,6 @@ final class Members {
                             BigDecimal.ZERO,
                             0,
                             null));
-        }
-    }
-
-    /** So that they are copied again, if the window is. */
-    static void forget(Sql sql, long sizeS, Instant start) {
-        for (String table : List.of("member_windows", "members")) {
-            sql.update("DELETE FROM " + table + " WHERE window_s = ? AND window_start = ?", sizeS, start);
         }
     }
 }

@@ -2,9 +2,9 @@ package dev.switchyard.connectors.postgres;
 
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
-import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.connectors.Line;
 import dev.switchyard.connectors.SumOnDisk;
+import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
@@ -62,15 +62,15 @@ final class MergedValues {
         staging = new Staging(sql, "merged", "window_s bigint");
     }
 
-    /** @param complete whether to ask for every window. The cluster's log time saves calls, but a cut-off node's is old. */
-    void storeAll(ClusterFacts cluster, long throughPosition, boolean complete) {
+    void storeAll(BackupRecord.Start cluster) {
+        long throughPosition = cluster.adjustedThrough();
         List<String> windows = sql.query("SELECT " + Sql.WINDOW + " || ' ' || max(position) FROM adjustments WHERE "
                 + UNMERGED + " GROUP BY window_s, window_start");
         sql.commit();
         for (String found : windows) {
             Window window = Sql.window(found);
-            if (complete
-                    || cluster.settings().sealsAtS(window) <= cluster.logTime().getEpochSecond()) {
+            if (cluster.settings().sealsAtS(window)
+                    <= cluster.history().newest().timeS()) {
                 long position = Long.parseLong(found.substring(found.lastIndexOf(' ') + 1));
                 store(new Due(window, Math.min(position, throughPosition), throughPosition));
             }
@@ -94,7 +94,9 @@ final class MergedValues {
             if (e.status() != GONE) {
                 throw e;
             }
-            LOG.error("Backfilled values of window {} stay null: the cluster no longer keeps it", due.window);
+            LOG.error(
+                    "Queries of the backfilled latest and distinct values of window {} will fail: the cluster no longer keeps it",
+                    due.window);
         }
         sql.update("UPDATE adjustments SET merged = true WHERE " + OF_WINDOW, due.values());
         sql.commit();

@@ -7,15 +7,16 @@ import dev.switchyard.connectors.AdjustmentPages;
 import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.connectors.Outage;
 import dev.switchyard.core.backup.BackupRecord;
-import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.invoice.Obstacle;
+import dev.switchyard.core.invoice.Obstacles;
 import dev.switchyard.core.revision.InvoiceStanding;
-import dev.switchyard.core.revision.Order;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,7 +31,7 @@ final class PostgresSink {
 
     private static final int AWAITS_RESTORE = 409;
     private static final int GONE = 410;
-    /** SQLSTATEs that come from sharing the tables: a lock that took too long, a deadlock, this sink's own freeze. */
+    /** SQLSTATEs that come from sharing the tables: a lock that took too long, a deadlock, this sink's own freeze. A failover that is over counts as one. */
     private static final List<String> CONTENDED = List.of("55P03", "40", "25P03");
     /** SQLSTATEs of an outage: a lost connection, a standby, a lack of resources, a busy object, a shutdown. */
     private static final List<String> PASSING = List.of("08", "25006", "53", "55", "57");
@@ -40,11 +41,10 @@ final class PostgresSink {
     private final String schemaName;
     private final Outage databaseOutage = new Outage("PostgreSQL");
     private final Outage clusterOutage = new Outage("the cluster");
+    private final LongAdder adjustments = new LongAdder();
     private @Nullable Selection chosen;
     private boolean started;
     private long changes;
-    private long adjustments;
-    private long heldAfterPosition = -1;
 
     record Summary(long changes, long adjustments, long position) {}
 
@@ -82,44 +82,35 @@ final class PostgresSink {
 
     /** Null if another cluster has come to answer at the address. */
     private @Nullable Summary connectAndCopy(boolean follow, Duration interval) throws InterruptedException {
-        ClusterFacts first = ClusterFacts.of(api);
-        BackupRecord.Start extent = extent();
+        BackupRecord.Start opened = extent();
         List<Sql> connections = new ArrayList<>();
         ExecutorService threads = Executors.newFixedThreadPool(CONNECTIONS);
         try {
+            Sql.Server server = new Sql.Server();
             while (connections.size() < CONNECTIONS) {
-                connections.add(Sql.open(database, schemaName));
+                connections.add(Sql.open(database, schemaName, server));
             }
-            Schema schema = open(connections.get(0), extent, follow);
-            Copier copier = new Copier(api, schema, connections, threads);
-            new Takeover(api, connections.get(0), extent).finish(copier::copyOnly);
-            Coverage coverage = new Coverage(connections.get(0), schema, extent.settings());
-            coverage.hideDroppedSizes();
-            coverage.noteIncomplete(extent.history());
-            UncorrectedSpans uncorrected = new UncorrectedSpans(
-                    connections.get(0), schema, extent.settings().windowsS());
+            Schema schema = open(connections.get(0), opened, follow);
+            Passes passes = new Passes(api, schema, connections, threads, opened);
 
-            for (ClusterFacts now = first; now.clusterId().equals(extent.clusterId()); now = ClusterFacts.of(api)) {
-                changes += copier.copyWindows(now.logTime(), follow ? LONG_POLL : Duration.ZERO);
-                boolean lacksBackfills = !follow && !AdjustmentPages.awaitBackfills(api);
+            BackupRecord.Start extent = extent();
+            while (isSame(extent, opened) && ClusterFacts.of(api).clusterId().equals(opened.clusterId())) {
                 History before = extent.history();
+                changes += passes.copyWindows(before, follow ? LONG_POLL : Duration.ZERO);
+                boolean lacksBackfills = !follow && !AdjustmentPages.awaitBackfills(api);
                 extent = extent();
-                if (!extent.clusterId().equals(now.clusterId())
-                        || extent.history().foundedS() != before.foundedS()) {
+                if (!isSame(extent, opened)) {
                     return null;
                 }
-                coverage.noteCopied(before, extent.history(), now.logTime());
-                boolean hasLevels = copyAdjustments(copier, uncorrected, extent, now, !follow);
-                coverage.showCopiedSizes();
-                schema.prune(now.logTime());
+                boolean finished = copyRest(passes, before, extent);
                 databaseOutage.end();
                 clusterOutage.end();
                 if (lacksBackfills) {
-                    throw Failure.unknown("the copy is not complete: " + InvoiceStanding.BACKFILLS);
+                    throw waiting(InvoiceStanding.BACKFILLS);
                 }
-                if (!follow && hasLevels) {
+                if (!follow && finished) {
                     requireNoOrder(extent);
-                    return new Summary(changes, adjustments, schema.position(Schema.Position.WINDOWS));
+                    return new Summary(changes, adjustments.sum(), schema.position(Schema.Position.WINDOWS));
                 }
                 Thread.sleep((follow ? interval : RETRY).toMillis());
             }
@@ -130,29 +121,29 @@ final class PostgresSink {
         }
     }
 
+    private static boolean isSame(BackupRecord.Start one, BackupRecord.Start other) {
+        return one.clusterId().equals(other.clusterId())
+                && one.history().foundedS() == other.history().foundedS();
+    }
+
+    /** Backfills that came after the pass had waited for them do not count. */
     private static void requireNoOrder(BackupRecord.Start extent) {
-        for (Order order : extent.unfinished().orders()) {
-            if (order.isDue(window -> Era.thatSealed(window, extent.history().eras(), extent.settings()) != null)) {
-                throw Failure.unknown("the totals are not complete: " + order.describe());
+        for (Obstacle obstacle : new Obstacles(extent.history(), extent.unfinished(), extent.settings()).all()) {
+            if (obstacle.kind() == Obstacle.Kind.AWAITED) {
+                throw waiting(obstacle.words());
             }
         }
     }
 
-    /** Those from the start of a restatement that is recorded in part wait, so that the tables hold it whole or not at all. Returns whether the levels are up to date. */
-    private boolean copyAdjustments(
-            Copier copier,
-            UncorrectedSpans uncorrected,
-            BackupRecord.Start extent,
-            ClusterFacts now,
-            boolean lastPass) {
-        long throughPosition = extent.unfinished().wholeThrough(extent.adjustedThrough());
-        uncorrected.add(extent.unfinished().flaws());
-        boolean hasLevels;
-        try (LevelCopiers levels = copier.levels(extent, throughPosition)) {
-            levels.fetchCorrections();
-            adjustments += copier.copyAdjustments(
-                    throughPosition, now.logTime(), extent.history().keptFromS(), levels::storeCorrections);
-            hasLevels = levels.finish();
+    private static Failure waiting(String why) {
+        return Failure.unknown(
+                "the totals are not complete: " + why
+                        + ". All else is copied, and period_totals answers for the tenants and periods that this does not reach");
+    }
+
+    private boolean copyRest(Passes passes, History before, BackupRecord.Start extent) {
+        try {
+            return passes.copyRest(before, extent, adjustments);
         } catch (ApiException e) {
             if (e.status() != GONE
                     || extent().history().keptFromS().equals(extent.history().keptFromS())) {
@@ -160,16 +151,6 @@ final class PostgresSink {
             }
             return false; // More windows have expired during this pass, and the next one knows which.
         }
-        if (throughPosition == extent.adjustedThrough()) {
-            uncorrected.keepOnly(extent.unfinished().flaws());
-            copier.mergeValues(now, throughPosition, lastPass);
-        } else if (throughPosition != heldAfterPosition) {
-            heldAfterPosition = throughPosition;
-            LOG.warn(
-                    "Adjustments wait until restating has finished for {}",
-                    extent.unfinished().describe());
-        }
-        return hasLevels;
     }
 
     private Schema open(Sql sql, BackupRecord.Start cluster, boolean follow) {

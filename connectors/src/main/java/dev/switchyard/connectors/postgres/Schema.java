@@ -9,6 +9,7 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * storing anything twice changes nothing.
  */
 final class Schema {
-    private static final int FORMAT = 7;
+    private static final int FORMAT = 8;
     /** Key of the advisory lock under which sinks that start together make the tables once. */
     private static final long SETUP_LOCK = 0x5377697463687961L;
 
@@ -70,6 +71,7 @@ final class Schema {
                             + " shared_eras = least(?, CASE WHEN taking_over THEN shared_eras END) WHERE cluster = ?",
                     Math.max(ownersEra, 0) + 1,
                     owner);
+            sql.update("UPDATE sizes SET whole_before = NULL");
         }
         if (!own || foundedS == 0) {
             sql.update(
@@ -92,22 +94,34 @@ final class Schema {
         return selection;
     }
 
+    String cluster() {
+        return cluster;
+    }
+
+    /** How many of the cluster's eras, oldest first, were in the past of the schema's rows too at the last takeover. */
+    int sharedEras() {
+        return Integer.parseInt(feed("shared_eras"));
+    }
+
     long position(Position which) {
         return Long.parseLong(feed(which.column));
     }
 
-    /** Commits. */
     void advance(Position which, long position) {
         String update = "UPDATE feed SET %1$s = greatest(%1$s, ?) WHERE cluster = ? AND windows = ?";
         if (sql.update(update.formatted(which.column), position, cluster, selection.toString()) == 0) {
             throw taken();
         }
-        sql.commit();
     }
 
     /** Until the next commit, it also makes a sink with another choice wait, which then copies everything again. */
     void requireOwned() {
-        if (sql.query("SELECT 1 FROM feed WHERE cluster = ? AND windows = ? FOR SHARE", cluster, selection.toString())
+        requireOwned(sql);
+    }
+
+    void requireOwned(Sql connection) {
+        if (connection
+                .query("SELECT 1 FROM feed WHERE cluster = ? AND windows = ? FOR SHARE", cluster, selection.toString())
                 .isEmpty()) {
             throw taken();
         }
@@ -161,8 +175,8 @@ final class Schema {
                 .isEmpty()) {
             sql.update("CREATE SCHEMA " + sql.quotedSchema());
         }
-        boolean fresh =
-                sql.query("SELECT 1 WHERE to_regclass('feed') IS NOT NULL").isEmpty();
+        boolean fresh = sql.query("SELECT 1 WHERE to_regclass(?) IS NOT NULL", sql.quotedSchema() + ".feed")
+                .isEmpty();
         if (fresh) {
             sql.update(script(1));
             sql.update("INSERT INTO feed VALUES (1, ?, 0)", cluster);
@@ -184,7 +198,8 @@ final class Schema {
     /** What makes this format from the one before. */
     private static String script(int format) {
         try (InputStream in = Schema.class.getResourceAsStream("format-" + format + ".sql")) {
-            return new String(Objects.requireNonNull(in).readAllBytes(), UTF_8);
+            return new String(Objects.requireNonNull(in).readAllBytes(), UTF_8)
+                    .replace("RANDOM_MARK", UUID.randomUUID().toString());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

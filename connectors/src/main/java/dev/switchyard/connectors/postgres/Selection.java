@@ -3,6 +3,7 @@ package dev.switchyard.connectors.postgres;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Lifespan;
 import dev.switchyard.protocol.Durations;
+import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.List;
 import java.util.SortedMap;
@@ -58,16 +59,23 @@ record Selection(SortedMap<Long, Long> keptS) {
         return keptS.isEmpty() || keptS.containsKey(sizeS);
     }
 
+    List<Long> among(List<Long> sizesS) {
+        return sizesS.stream().filter(this::has).toList();
+    }
+
     boolean wants(long sizeS, Instant start, Instant logTime) {
         Instant first = firstKept(sizeS, logTime);
         return has(sizeS) && (first == null || !start.isBefore(first));
     }
 
-    /** Windows that start earlier are pruned. Null if none is. */
+    /** The start of the first window that is not pruned. Null if none is. */
     @Nullable
     Instant firstKept(long sizeS, Instant logTime) {
         long forS = keptS.getOrDefault(sizeS, FOR_EVER);
-        return forS >= logTime.getEpochSecond() ? null : logTime.minusSeconds(forS + sizeS);
+        return forS >= logTime.getEpochSecond()
+                ? null
+                : Instant.ofEpochSecond(Window.containing(sizeS, logTime.getEpochSecond() - forS - 1)
+                        .startS());
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
@@ -21,7 +22,8 @@ import org.postgresql.copy.CopyIn;
 final class Sql implements AutoCloseable {
     /**
      * The server ends a transaction whose sink has frozen, so that another can take its locks. The planner cannot know
-     * the size of a fresh window, and a nested loop over one would take hours.
+     * the size of a fresh window, and a nested loop over one would take hours. A crash must undo no commit, since later
+     * steps rely on it. Temporary tables come last in the path, since behind a pooler they may be another program's.
      */
     private static final String EACH_TRANSACTION = """
             SET TRANSACTION ISOLATION LEVEL READ COMMITTED;
@@ -30,14 +32,33 @@ final class Sql implements AutoCloseable {
             SET LOCAL work_mem = '64MB';
             SET LOCAL enable_nestloop = off;
             SET LOCAL jit = off;
-            SELECT set_config('search_path', ?, true)""";
+            SELECT extract(epoch FROM pg_postmaster_start_time()), set_config('search_path', ? || ', pg_temp', true),
+                set_config('synchronous_commit', replace(current_setting('synchronous_commit'), 'off', 'local'), true)""";
 
     /** A row's window, for {@link #window}. */
     static final String WINDOW = "concat_ws(' ', window_s, extract(epoch FROM window_start)::bigint)";
 
     private final Connection connection;
     private final String quotedSchema;
+    private final Server server;
     private boolean inTransaction;
+
+    /**
+     * The run of PostgreSQL that some connections share. A pooler keeps them open through a failover, and the next server may
+     * lack the last commits, so nothing that was read before may be acted on.
+     */
+    static final class Server {
+        private static final String TRANSACTION_ROLLBACK = "40000";
+
+        private final AtomicReference<@Nullable String> started = new AtomicReference<>();
+
+        private void require(String startedAt) throws SQLException {
+            started.compareAndSet(null, startedAt);
+            if (!startedAt.equals(started.get())) {
+                throw new SQLException("the server has failed over or restarted", TRANSACTION_ROLLBACK);
+            }
+        }
+    }
 
     /** Carries a failure through code that cannot declare it. */
     static final class Failed extends RuntimeException {
@@ -58,7 +79,8 @@ final class Sql implements AutoCloseable {
         }
     }
 
-    private Sql(Connection connection, String schema) throws SQLException {
+    private Sql(Connection connection, String schema, Server server) throws SQLException {
+        this.server = server;
         this.connection = connection;
         PGConnection postgres = connection.unwrap(PGConnection.class);
         quotedSchema = postgres.escapeIdentifier(schema);
@@ -69,11 +91,11 @@ final class Sql implements AutoCloseable {
         connection.setAutoCommit(false);
     }
 
-    static Sql open(DatabaseUrl database, String schema) {
+    static Sql open(DatabaseUrl database, String schema, Server server) {
         try {
             Connection connection = database.connect();
             try {
-                return new Sql(connection, schema);
+                return new Sql(connection, schema, server);
             } catch (SQLException | RuntimeException e) {
                 connection.close();
                 throw e;
@@ -140,7 +162,14 @@ final class Sql implements AutoCloseable {
     private Connection begun() throws SQLException {
         if (!inTransaction) {
             try (PreparedStatement settings = connection.prepareStatement(EACH_TRANSACTION)) {
-                bind(settings, quotedSchema).execute();
+                boolean hasRows = bind(settings, quotedSchema).execute();
+                while (!hasRows) {
+                    hasRows = settings.getMoreResults();
+                }
+                try (ResultSet row = settings.getResultSet()) {
+                    row.next();
+                    server.require(row.getString(1));
+                }
             }
             inTransaction = true;
         }

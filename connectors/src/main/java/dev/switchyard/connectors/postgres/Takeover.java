@@ -3,49 +3,54 @@ package dev.switchyard.connectors.postgres;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.connectors.AdjustmentPages;
 import dev.switchyard.core.backup.BackupRecord;
+import dev.switchyard.core.level.LevelHistory;
+import dev.switchyard.core.revision.Cells;
+import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Makes a schema agree with the restored cluster that has taken it. What the old cluster made after its backup may be the
  * only copy, so it moves to the tables {@code superseded_*}. A window that is incomplete in the new cluster stays as it
- * is, since that has no other totals for it. What an archive brings back is just replaced.
+ * is, since that has no other totals for it. Nothing is deleted here.
  * Each step is a transaction, and can be done twice.
  */
 final class Takeover {
-    private static final Logger LOG = LoggerFactory.getLogger(Takeover.class);
-    /** A copy goes only if each of its rows is back. A row with more events is no proof: they may be other ones. */
-    private static final String FORGET_RETURNED = """
-            WITH returned AS (
-                SELECT replaced_by, window_s, window_start FROM (
-                    SELECT replaced_by, window_s, window_start
-                    FROM superseded_windows JOIN windows USING (window_s, window_start)
-                    WHERE window_s = ? AND window_start = ? GROUP BY 1, 2, 3) AS aside
-                WHERE NOT EXISTS (
-                    SELECT FROM superseded_totals AS old
-                    LEFT JOIN totals AS new USING (window_s, window_start, tenant, meter_sha256)
-                    WHERE (replaced_by, window_s, window_start) = (aside.replaced_by, aside.window_s, aside.window_start)
-                    AND (new.count, new.sum, new.without_value, new.value)
-                        IS DISTINCT FROM (old.count, old.sum, old.without_value, old.value))
-            ), gone AS (
-                DELETE FROM superseded_totals WHERE (replaced_by, window_s, window_start) IN (TABLE returned)
-            )
-            DELETE FROM superseded_windows WHERE (replaced_by, window_s, window_start) IN (TABLE returned)""";
+
+    /** What the old cluster found after its backup, the new one does not know. A flaw reaches all later levels. */
+    private static final String KEEP_FLAWS = """
+            INSERT INTO missed SELECT window_s, since, greatest(missed.until, level_feed.until), 'was_uncorrected', tenants
+            FROM missed LEFT JOIN level_feed USING (window_s) WHERE reason = 'uncorrected' AND coalesce(seen_at >= ?, true)""" + ObstacleSpans.OR_WIDEN;
+
+    /** These hold a correction that the new cluster lacks, and it cannot give them again. */
+    private static final String MISS_EXPIRED_LEVELS = """
+            INSERT INTO missed SELECT size_s, min(first), expired, 'levels'
+            FROM superseded_adjustments, (SELECT ?::bigint AS size_s, ?::timestamptz AS expired) AS size, LATERAL (
+                SELECT window_start + CASE WHEN window_s > size_s THEN window_s ELSE 0 END * interval '1 s' AS first) AS reach
+            WHERE replaced_by = ? AND aggregate = 'level' AND window_s >= size_s AND first < expired GROUP BY 1, 3""" + ObstacleSpans.OR_WIDEN;
+
+    /** The levels stay, and {@link LevelCopier} goes through all that the new cluster can give. */
+    private static final String COMPARE_LEVELS = """
+            UPDATE level_feed SET inherited_until = greatest(inherited_until, until),
+                until = least(until, greatest(?::timestamptz, kept_from, least(?,
+                    (SELECT min(window_start) FROM levels WHERE window_s = sizes.window_s),
+                    (SELECT min(window_start) FROM adjustments WHERE window_s = sizes.window_s AND aggregate = 'level'))))
+            FROM sizes WHERE sizes.window_s = level_feed.window_s AND sizes.window_s = ?
+            AND (? OR position > ? OR sizes.restatements > ? OR EXISTS (SELECT FROM superseded_totals WHERE aggregate = 'level'))""";
 
     private final ClusterApi api;
     private final Sql sql;
     private final BackupRecord.Start cluster;
     private final Inheritance inheritance;
+    private final int sharedEras;
     private long checkedPosition;
-    private int sharedEras;
 
-    Takeover(ClusterApi api, Sql sql, BackupRecord.Start cluster) {
+    Takeover(ClusterApi api, Sql sql, BackupRecord.Start cluster, int sharedEras) {
+        this.sharedEras = sharedEras;
         this.api = api;
         this.sql = sql;
         this.cluster = cluster;
@@ -56,13 +61,12 @@ final class Takeover {
     void finish(Consumer<Set<Window>> copy) {
         if (isDue()) {
             List<Window> all = windows("windows");
-            sharedEras =
-                    Integer.parseInt(sql.query("SELECT shared_eras FROM feed").get(0));
             sql.commit();
             for (Window window : all) {
                 if (!inheritance.keepsCopy(window, sharedEras) && isDue()) {
                     setAside("windows", window, "true");
                     setAside("totals", window, "true");
+                    setMembersAside(window, "true");
                     sql.commit();
                 }
             }
@@ -79,7 +83,11 @@ final class Takeover {
                                     .map(each -> "" + each.position())
                                     .collect(Collectors.joining(","))));
             keepAdjustments(Long.MAX_VALUE, "");
-            end();
+            if (isDue()) {
+                keepFlaws();
+                cluster.settings().windowsS().forEach(this::rewind);
+                sql.update("UPDATE feed SET taking_over = false");
+            }
         }
         sql.commit();
     }
@@ -102,10 +110,6 @@ final class Takeover {
         if (!restored.isEmpty()) {
             copy.accept(restored);
         }
-        for (Window window : restored) {
-            sql.update(FORGET_RETURNED, window.sizeS(), Instant.ofEpochSecond(window.startS()));
-            sql.commit();
-        }
     }
 
     /** @param positions all that the cluster has, after the last call's and up to this one */
@@ -114,14 +118,19 @@ final class Takeover {
                 .formatted(checkedPosition, throughPosition, positions);
         List<Window> touched = windows("adjustments WHERE " + lost);
         for (Window window : touched) {
-            if (!inheritance.isIncomplete(window) && isDue()) {
-                setAside("adjustments", window, lost);
-                // A merged value may hold a backfill that has just left.
+            if (!inheritance.windows().isIncomplete(window) && isDue()) {
+                String ofLost =
+                        "(tenant, meter) IN (SELECT tenant, meter FROM adjustments WHERE window_s = %s AND window_start = to_timestamp(%s) AND %s)"
+                                .formatted(window.sizeS(), window.startS(), lost);
+                setMembersAside(window, ofLost);
+                // A merged value may hold a backfill that is leaving.
                 sql.update(
                         "UPDATE adjustments SET merged = false, merged_value = NULL"
-                                + " WHERE window_s = ? AND window_start = ? AND merged",
+                                + " WHERE window_s = ? AND window_start = ? AND merged AND NOT (%s) AND %s"
+                                        .formatted(lost, ofLost),
                         window.sizeS(),
                         Instant.ofEpochSecond(window.startS()));
+                setAside("adjustments", window, lost);
                 sql.commit();
             }
         }
@@ -131,34 +140,65 @@ final class Takeover {
         checkedPosition = throughPosition;
     }
 
-    private void end() {
-        sql.update("UPDATE feed SET taking_over = false WHERE cluster = ?", cluster.clusterId());
-        List<String> counts = List.of(count("superseded_windows"), count("superseded_adjustments"));
-        if (!counts.equals(List.of("0", "0"))) {
-            LOG.warn(
-                    "The restored cluster lacks {} windows and {} adjustments that the schema had. They are in the"
-                            + " tables superseded_*, and adjusted_totals refuses their windows. Once you have billed them or"
-                            + " given them up, delete them there and start the sink again",
-                    counts.get(0),
-                    counts.get(1));
-        }
-    }
-
-    private String count(String table) {
-        return sql.query("SELECT count(*) FROM " + table + " WHERE replaced_by = ?", cluster.clusterId())
-                .get(0);
-    }
-
-    private void setAside(String table, Window window, String condition) {
-        Members.forget(sql, window.sizeS(), Instant.ofEpochSecond(window.startS()));
-        if (inheritance.countsAgain(window, sharedEras)) {
-            // A restatement comes back only if an operator repeats it.
+    /** One that the new cluster has too is left to it. */
+    private void keepFlaws() {
+        Cells flawed = cluster.unfinished().flaws().stream().map(Flaw::cells).reduce(Cells.NONE, Cells::union);
+        for (Cells.Stretch known : flawed.stretches()) {
             sql.update(
-                    "DELETE FROM %s WHERE window_s = ? AND window_start = ? AND %s AND %s"
-                            .formatted(table, condition, table.equals("adjustments") ? "reason = 'backfill'" : "true"),
+                    """
+                    DELETE FROM missed WHERE reason = 'uncorrected' AND window_s = ? AND since >= ? AND until <= ?
+                    AND coalesce(?::jsonb @> coalesce(tenants, 'true'), true)""",
+                    known.windows().sizeS(),
+                    Instant.ofEpochSecond(known.windows().fromS()),
+                    Instant.ofEpochSecond(known.windows().toS()),
+                    ObstacleSpans.tenants(known.tenants()));
+        }
+        sql.update(KEEP_FLAWS, inheritance.sharedUntil(sharedEras));
+    }
+
+    /** Takes the size's marks back to what both clusters share. */
+    private void rewind(long sizeS) {
+        Long keptFromS = cluster.history().keptFromS().get(sizeS);
+        Instant expired = keptFromS == null ? null : Instant.ofEpochSecond(keptFromS);
+        Instant sealedBefore = Instant.ofEpochSecond(inheritance.windows().sealedBeforeS(sizeS, sharedEras));
+        long position = inheritance.sharedPosition(sharedEras);
+        long restatements =
+                new Restatements(cluster.history().eras()).ofFirst(sharedEras).count();
+        sql.update(MISS_EXPIRED_LEVELS, sizeS, expired, cluster.clusterId());
+        sql.update(
+                COMPARE_LEVELS,
+                expired,
+                Instant.ofEpochSecond(new LevelHistory(cluster.history(), cluster.settings()).sinceS()),
+                sizeS,
+                !inheritance.hasOnlyMoved(sharedEras),
+                position,
+                restatements);
+        sql.update(
+                "UPDATE level_feed SET source = ?, until = least(until, ?), position = least(position, ?), restatements = 0"
+                        + " WHERE window_s = ?",
+                LevelCopier.source(cluster),
+                sealedBefore,
+                position,
+                sizeS);
+        sql.update(
+                "UPDATE sizes SET sealed_before = least(sealed_before, ?), restatements = least(restatements, ?) WHERE window_s = ?",
+                sealedBefore,
+                restatements,
+                sizeS);
+    }
+
+    /** They are copied again, if the new cluster has the window. Otherwise the rest still count. */
+    private void setMembersAside(Window window, String condition) {
+        setAside("members", window, condition);
+        if (cluster.history().kept().has(window)) {
+            sql.update(
+                    "DELETE FROM member_windows WHERE window_s = ? AND window_start = ?",
                     window.sizeS(),
                     Instant.ofEpochSecond(window.startS()));
         }
+    }
+
+    private void setAside(String table, Window window, String condition) {
         sql.update(
                 """
                 WITH moved AS (DELETE FROM %1$s WHERE window_s = ? AND window_start = ? AND %2$s RETURNING *)

@@ -54,9 +54,11 @@ final class WindowWriter {
 
     private final ClusterApi api;
     private final Sql sql;
+    private final Schema schema;
     private final Staging staging;
 
-    WindowWriter(ClusterApi api, Sql sql) {
+    WindowWriter(ClusterApi api, Sql sql, Schema schema) {
+        this.schema = schema;
         this.api = api;
         this.sql = sql;
         staging = new Staging(sql, "totals", "owner text");
@@ -74,6 +76,7 @@ final class WindowWriter {
             copy(change);
         } else {
             // One version always means the same numbers, so a seal needs no rows.
+            schema.requireOwned(sql);
             raise(sizeS, change.start(), change.version(), change.sealed(), change.asOf());
         }
         sql.commit();
@@ -97,6 +100,7 @@ final class WindowWriter {
             return;
         }
         staging.finish();
+        schema.requireOwned(sql);
         long sizeS = change.window().sizeS();
         Instant start = change.start();
         // A window that may lack additions does not read as sealed. The table missed lists it.

@@ -8,6 +8,7 @@ import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -25,35 +26,31 @@ class InheritanceTest {
             List<Era> eras = List.of(era(100, Long.MIN_VALUE), era(200, 100 + upTo(50)), era(300, 200 + upTo(50)));
             Inheritance inheritance = new Inheritance(new History(eras, 0, Map.of(), 0, 1), SETTINGS);
             for (long sizeS : SETTINGS.windowsS()) {
-                assertThat(inheritance.incomplete(sizeS).stream()
-                                .flatMapToLong(span -> startsS(sizeS, span.sinceS(), span.untilS()))
+                assertThat(inheritance.windows().incomplete(sizeS).stream()
+                                .flatMapToLong(span -> startsS(sizeS, span.fromS(), span.toS()))
                                 .toArray())
                         .isEqualTo(startsS(sizeS, 0, 400)
-                                .filter(startS -> inheritance.isIncomplete(new Window(sizeS, startS)))
+                                .filter(startS -> inheritance.windows().isIncomplete(new Window(sizeS, startS)))
                                 .toArray());
             }
         }
     }
 
     @Test
-    void onlyWhatArchivesBringBackIsReplacedWithNoCopy() {
+    void onlyArchivesBringEventsBackAndOnlyAsFarAsTheyHadCome() {
         History first = new History(List.of(era(100, Long.MIN_VALUE)), 0, Map.of(), 0, 1);
         Era archived = first.relivedFrom(80).newest();
         Era own = era(300, Long.MIN_VALUE);
 
-        assertThat(countsAgain(100, archived, own)).isTrue();
-        assertThat(countsAgain(200, archived, own))
-                .as("far past the archive's end")
-                .isFalse();
-        assertThat(countsAgain(100, first.newest(), own)).as("from a file").isFalse();
-        assertThat(countsAgain(100, archived, era(200, Long.MIN_VALUE), own))
+        assertThat(of(archived, own).archivedThrough(1)).isEqualTo(Instant.ofEpochSecond(100));
+        assertThat(of(first.newest(), own).archivedThrough(1)).as("from a file").isNull();
+        assertThat(of(archived, era(200, Long.MIN_VALUE), own).archivedThrough(1))
                 .as("and then from a file")
-                .isFalse();
+                .isNull();
     }
 
-    private static boolean countsAgain(long startS, Era... eras) {
-        return new Inheritance(new History(List.of(eras), 0, Map.of(), 0, 1), SETTINGS)
-                .countsAgain(new Window(2, startS), 1);
+    private static Inheritance of(Era... eras) {
+        return new Inheritance(new History(List.of(eras), 0, Map.of(), 0, 1), SETTINGS);
     }
 
     private Era era(long timeS, long completeFromS) {

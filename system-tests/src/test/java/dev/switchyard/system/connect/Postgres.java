@@ -68,6 +68,29 @@ final class Postgres implements AutoCloseable {
         return standby;
     }
 
+    /** A standby that gets no later commit. Only {@link #failOverTo} starts it. */
+    Postgres frozenStandby() throws IOException {
+        Postgres standby = new Postgres(children, password);
+        standby.run("pg_basebackup", "-d", url(), "--no-sync", "--checkpoint=fast");
+        return standby;
+    }
+
+    /** Crashes, and has that standby answer at this address from then on. */
+    void failOverTo(Postgres standby) throws Exception {
+        crash();
+        Folders.delete(data);
+        Files.move(standby.data, data);
+        Folders.delete(standby.dir);
+        start();
+    }
+
+    /** What psql prints. */
+    String psql(String database, String statements) throws Exception {
+        Process psql = children.start(List.of(program("psql"), database, "-XAtqc", statements));
+        assertThat(psql.waitFor()).as(children.output(psql)).isZero();
+        return children.output(psql).strip();
+    }
+
     /** @param certificates a folder with {@code server.crt}, {@code server.key} and {@code ca.crt} */
     void restartWithTls(Path certificates, String loginRules) throws Exception {
         for (String name : List.of("server.crt", "server.key", "ca.crt")) {

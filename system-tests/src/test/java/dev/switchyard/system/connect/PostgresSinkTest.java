@@ -393,7 +393,7 @@ class PostgresSinkTest {
                 .allMatch(said::contains);
     }
 
-    private static String script(int format) throws IOException {
+    static String script(int format) throws IOException {
         try (InputStream script = DatabaseUrl.class.getResourceAsStream("format-" + format + ".sql")) {
             return new String(script.readAllBytes(), UTF_8);
         }

@@ -1,0 +1,41 @@
+package dev.switchyard.connectors.postgres;
+
+import dev.switchyard.core.backup.Era;
+import dev.switchyard.core.revision.Head;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Each cluster numbers its restatements from 1. Here they count on through all eras, so a schema keeps its place at a takeover. */
+record Restatements(List<Era> eras) {
+    /** Those of the oldest eras. */
+    Restatements ofFirst(int count) {
+        return new Restatements(eras.subList(0, count));
+    }
+
+    long count() {
+        return eras.stream()
+                .mapToLong(era -> Head.newestNumber(era.heads().toList()))
+                .sum();
+    }
+
+    NavigableMap<Long, Head> byNumber() {
+        NavigableMap<Long, Head> all = new TreeMap<>();
+        for (int era = 0; era < eras.size(); era++) {
+            long before = ofFirst(era).count();
+            eras.get(era)
+                    .heads()
+                    .filter(head -> !head.onlyBackfills())
+                    .forEach(head -> all.put(before + head.number(), head));
+        }
+        return all;
+    }
+
+    /** Those since the last pass over that size was finished. */
+    Collection<Head> unseenBy(Sql sql, long sizeS) {
+        String seen = sql.query("SELECT restatements FROM sizes WHERE window_s = ?", sizeS)
+                .get(0);
+        return byNumber().tailMap(Long.parseLong(seen), false).values();
+    }
+}

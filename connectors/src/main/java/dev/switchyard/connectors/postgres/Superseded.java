@@ -1,0 +1,151 @@
+package dev.switchyard.connectors.postgres;
+
+import dev.switchyard.protocol.Window;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps the tables {@code superseded_*} after a takeover. A row leaves them once it is back, and until then its window is missed. */
+final class Superseded {
+    private static final Logger LOG = LoggerFactory.getLogger(Superseded.class);
+
+    /**
+     * A copy goes only if each of its rows is back. A row with more events is no proof, since they may be other ones, unless
+     * the archive reached past the copy.
+     */
+    private static final String FORGET_WINDOW = """
+            WITH returned AS (
+                SELECT replaced_by, window_s, window_start FROM (
+                    SELECT replaced_by, window_s, window_start,
+                        every(replaced_by = ? AND NOT old.sealed AND old.as_of <= ?::timestamptz) AS archived
+                    FROM superseded_windows AS old JOIN windows USING (window_s, window_start)
+                    WHERE window_s = ? AND window_start = ? GROUP BY 1, 2, 3) AS aside
+                WHERE archived OR NOT EXISTS (
+                    SELECT FROM superseded_totals AS old
+                    LEFT JOIN totals AS new USING (window_s, window_start, tenant, meter_sha256)
+                    WHERE (replaced_by, window_s, window_start) = (aside.replaced_by, aside.window_s, aside.window_start)
+                    AND (new.count, new.sum, new.without_value, new.value)
+                        IS DISTINCT FROM (old.count, old.sum, old.without_value, old.value))
+            ), gone AS (
+                DELETE FROM superseded_totals WHERE window_s = ? AND window_start = ?
+                AND (replaced_by, window_s, window_start) IN (TABLE returned)
+            )
+            DELETE FROM superseded_windows WHERE (replaced_by, window_s, window_start) IN (TABLE returned)""";
+
+    /** A cluster makes an archive's backfills again before any other, though at new positions and perhaps in other parts. */
+    private static final String FORGET_BACKFILLS =
+            """
+            DELETE FROM superseded_adjustments WHERE replaced_by = ? AND reason = 'backfill' AND (%1$s) IN (
+                SELECT %1$s FROM (
+                    SELECT %1$s, sum(count) AS count, sum(sum) AS sum, sum(without_value) AS without_value
+                    FROM superseded_adjustments WHERE replaced_by = ? AND reason = 'backfill' GROUP BY %1$s
+                    INTERSECT
+                    SELECT %1$s, sum(count) OVER so_far, sum(sum) OVER so_far, sum(without_value) OVER so_far
+                    FROM adjustments WHERE position > ? AND reason = 'backfill'
+                    WINDOW so_far AS (PARTITION BY %1$s ORDER BY position)) AS returned)""".formatted("window_s, window_start, tenant, meter, aggregate, dimensions");
+
+    private static final String FORGET_LEVELS = """
+            DELETE FROM superseded_levels WHERE ctid = ANY (ARRAY(
+                SELECT old.ctid FROM superseded_levels AS old JOIN level_feed USING (window_s)
+                LEFT JOIN levels AS new USING (window_s, window_start, tenant, meter, dimensions)
+                WHERE window_start < until AND old.value = coalesce(new.value, 0)))""";
+
+    private static final String FORGET_MEMBERS = """
+            DELETE FROM superseded_members WHERE (replaced_by, window_s, window_start) NOT IN (
+                SELECT replaced_by, window_s, window_start FROM superseded_totals
+                UNION SELECT replaced_by, window_s, window_start FROM superseded_adjustments)""";
+
+    private static final String LIST = """
+            WITH aside AS (
+                SELECT window_s, window_start FROM superseded_totals
+                UNION SELECT window_s, window_start FROM superseded_adjustments
+                UNION SELECT window_s, window_start FROM superseded_levels
+            ), ended AS (
+                DELETE FROM missed WHERE reason = 'superseded' AND (window_s, since) NOT IN (TABLE aside)
+            )
+            INSERT INTO missed SELECT *, window_start + window_s * interval '1 s', 'superseded' FROM aside ON CONFLICT DO NOTHING""";
+
+    private final Sql sql;
+    private final Schema schema;
+    private final long sharedPosition;
+    private final @Nullable Instant archivedThrough;
+    /** Windows, each with the version that differed. */
+    private final Set<String> compared = new HashSet<>();
+
+    private boolean first = true;
+    private boolean any = true;
+
+    Superseded(Sql sql, Schema schema, Inheritance inheritance) {
+        this.sql = sql;
+        this.schema = schema;
+        int sharedEras = schema.sharedEras();
+        sharedPosition = inheritance.sharedPosition(sharedEras);
+        archivedThrough = inheritance.archivedThrough(sharedEras);
+    }
+
+    /**
+     * Call it once a pass has stored everything.
+     *
+     * @param adjusted whether that had any adjustment
+     */
+    void review(boolean adjusted) {
+        if (!any && !has("levels")) {
+            sql.commit();
+            return;
+        }
+        int forgotten = forgetWindows();
+        schema.requireOwned();
+        if ((first || adjusted) && archivedThrough != null && has("adjustments")) {
+            forgotten += sql.update(FORGET_BACKFILLS, schema.cluster(), schema.cluster(), sharedPosition);
+        }
+        if ((first || adjusted) && has("levels")) {
+            forgotten += sql.update(FORGET_LEVELS);
+        }
+        if (first || forgotten > 0) {
+            sql.update(FORGET_MEMBERS);
+            sql.update(LIST);
+        }
+        any = Stream.of("totals", "adjustments", "levels").anyMatch(this::has);
+        if (first && any) {
+            LOG.warn(
+                    "The restored cluster lacks {} windows, {} adjustments and {} values of levels that the schema had. They"
+                            + " are in the tables superseded_*, and queries of their windows fail. Once you have billed them"
+                            + " or given them up, delete them there and start the sink again",
+                    count("windows"),
+                    count("adjustments"),
+                    count("levels"));
+        }
+        sql.commit();
+        first = false;
+    }
+
+    private int forgetWindows() {
+        List<String> back = sql.query("SELECT DISTINCT " + Sql.WINDOW
+                + " || ' ' || windows.version FROM superseded_windows JOIN windows USING (window_s, window_start)");
+        int forgotten = 0;
+        for (String version : back) {
+            if (compared.add(version)) {
+                Window window = Sql.window(version);
+                Instant start = Instant.ofEpochSecond(window.startS());
+                schema.requireOwned();
+                forgotten += sql.update(
+                        FORGET_WINDOW, schema.cluster(), archivedThrough, window.sizeS(), start, window.sizeS(), start);
+                sql.commit();
+            }
+        }
+        return forgotten;
+    }
+
+    private boolean has(String table) {
+        return !sql.query("SELECT 1 FROM superseded_" + table + " LIMIT 1").isEmpty();
+    }
+
+    private String count(String table) {
+        return sql.query("SELECT count(*) FROM superseded_" + table).get(0);
+    }
+}

@@ -1,0 +1,177 @@
+package dev.switchyard.system.connect;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.system.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Objects;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** When a restored cluster takes a schema, nothing is gone that only PostgreSQL had. */
+@Tag("long")
+class SinkAfterLossTest {
+    @RegisterExtension
+    static final Children CHILDREN = new Children();
+
+    @TempDir
+    private Path folder;
+
+    private Path backup;
+    private Postgres postgres;
+
+    @BeforeEach
+    void startDatabase() throws Exception {
+        backup = folder.resolve("backup");
+        postgres = new Postgres(CHILDREN);
+    }
+
+    @AfterEach
+    void stopDatabase() throws IOException {
+        if (postgres != null) {
+            postgres.close();
+        }
+    }
+
+    @Test
+    void theLostClustersLevelsStayAndThoseOfALostCorrectionAreSetAside() throws IOException {
+        Instant start;
+        Instant lost;
+        try (TestCluster old = TestCluster.of(3, Copy.SETTINGS).start()) {
+            Copy copy = copy(old).withMeters();
+            start = copy.nextLarge();
+            copy.send("vcpus", start, 8);
+            copy.awaitSealedBefore(start.plusSeconds(12));
+            old.done("backup", backup);
+            copy.send("vcpus", start.plusSeconds(5), 0);
+            lost = copy.nextLarge();
+            copy.send("later", "vcpus", lost, 5);
+            copy.awaitSealedBefore(lost.plusSeconds(4));
+            copy.sink().exits(0);
+            assertThat(copy.invoice(start.plusSeconds(8), 4)).isEmpty();
+        }
+        try (TestCluster fresh = TestCluster.awaitingRestore(Copy.SETTINGS).start()) {
+            Copy copy = copy(fresh).withMeters();
+            fresh.done("restore", backup);
+            copy.awaitSealedBefore(copy.nextLarge());
+            copy.sink().exits(0);
+
+            assertThat(postgres.sql("SELECT trim_scale(value) FROM acme.known_totals"
+                            + " WHERE window_s = 4 AND tenant = 'later' AND window_start = '" + lost + "'"))
+                    .containsExactly("20");
+            assertThat(copy.invoice(start, 4)).isEqualTo("vcpus 32");
+            assertThat(copy.invoice(start.plusSeconds(8), 4)).contains("as superseded");
+            assertThat(copy.aside("value", "levels")).contains("4 8", "4 0");
+
+            postgres.sql("TRUNCATE acme.superseded_levels, acme.superseded_adjustments");
+            copy.sink().exits(0);
+            assertThat(copy.invoice(start.plusSeconds(8), 4)).isEqualTo("vcpus 32");
+        }
+    }
+
+    @Test
+    void aPlannedMoveLeavesTheLevelsOfExpiredWindowsFit() throws IOException {
+        Instant start;
+        try (TestCluster old = TestCluster.of(3, Copy.SETTINGS).start()) {
+            Copy copy = copy(old).withMeters();
+            start = copy.nextLarge();
+            copy.awaitSealedBefore(start.plusSeconds(8));
+            copy.send("vcpus", start, 8);
+            copy.sink().exits(0);
+            copy.expireSmall(start.plusSeconds(4));
+            old.done("backup", backup, "--close");
+        }
+        try (TestCluster fresh = TestCluster.awaitingRestore(Copy.SETTINGS).start()) {
+            Copy copy = copy(fresh).withMeters();
+            fresh.done("restore", backup, "--nothing-lost");
+            copy.sink().exits(0);
+
+            assertThat(copy.invoice(start.plusSeconds(2), 6)).isEqualTo("vcpus 48");
+            assertThat(copy.aside("value", "levels")).isEmpty();
+        }
+    }
+
+    @Test
+    void aFlawThatTheLostClusterFoundAfterItsBackupStaysListed() throws IOException {
+        Path signal = folder.resolve("add-now");
+        Instant start;
+        try (TestCluster old = TestCluster.of(3, Copy.SETTINGS).start()) {
+            old.done(
+                    "patch",
+                    "v1",
+                    "--jar",
+                    old.jar(LateAdditionInvoicesTest.AddsAgain.class),
+                    "--set",
+                    "signal=" + signal);
+            Copy copy = copy(old);
+            start = copy.nextLarge();
+            copy.send("calls", start, 7);
+            copy.awaitSealedBefore(start.plusSeconds(4));
+            old.done("backup", backup);
+            Files.createFile(signal);
+            TestCluster.await("the sink lists the window", () -> {
+                copy.sink();
+                return copy.invoice(start, 4).contains("as uncorrected");
+            });
+        }
+        try (TestCluster fresh = TestCluster.awaitingRestore(Copy.SETTINGS).start()) {
+            fresh.done("restore", backup);
+            copy(fresh).sink().exits(0);
+
+            assertThat(copy(fresh).invoice(start, 4)).contains("as was_uncorrected");
+        }
+    }
+
+    @Test
+    void whatAnArchiveBringsBackIsReplacedAndWhatItLacksIsSetAside() throws IOException {
+        Path archive = folder.resolve("archive");
+        Retention retention = Retention.defaults(Copy.SETTINGS).withArchive(archive.toString(), null);
+        Files.createDirectory(archive);
+        Instant archived;
+        Instant cut;
+        try (TestCluster old =
+                TestCluster.of(3, Copy.SETTINGS, retention, false).start()) {
+            Copy copy = copy(old);
+            archived = copy.nextLarge();
+            copy.send("calls", archived, 3);
+            copy.awaitSealedBefore(archived.plusSeconds(8));
+            copy.send("calls", archived, 4);
+            Instant sent = old.status().logTime().plusSeconds(1);
+            TestCluster.await(
+                    "the archive has it",
+                    () -> sent.isBefore(Objects.requireNonNullElse(old.status().archivedThrough(), sent)));
+            Files.move(archive, backup);
+            copy.send("calls", archived.plusSeconds(4), 50);
+            cut = copy.nextLarge();
+            copy.send("calls", cut, 1000);
+            copy.awaitSealedBefore(cut.plusSeconds(4));
+            copy.sink().exits(0);
+        }
+        try (TestCluster fresh = TestCluster.awaitingRestore(Copy.SETTINGS).start()) {
+            Copy copy = copy(fresh);
+            fresh.done("restore", backup);
+            copy.awaitSealedBefore(cut.plusSeconds(4));
+            copy.sink().exits(0);
+
+            assertThat(copy.invoice(archived, 4)).isEqualTo("calls 7");
+            assertThat(copy.invoice(archived.plusSeconds(4), 4)).contains("as superseded");
+            assertThat(copy.invoice(cut, 4)).contains("as superseded");
+            assertThat(
+                            postgres.sql(
+                                    "SELECT sum FROM acme.superseded_totals UNION ALL SELECT sum FROM acme.superseded_adjustments"))
+                    .containsExactlyInAnyOrder("50", "50", "1000", "1000");
+        }
+    }
+
+    private Copy copy(TestCluster cluster) {
+        return new Copy(cluster, postgres, "acme");
+    }
+}
