@@ -130,8 +130,9 @@ public final class LedgerReads {
     /** The other flaws are of adjustments, which a window's own rows do not hold. */
     private boolean mayLackAdditions(Window window, Selection rows) {
         for (Flaw flaw : revisions.unfinished().flaws()) {
-            Tenants flawed =
-                    flaw.cause() == Flaw.Cause.LATE_ADDITION ? flaw.cells().at(window) : Tenants.NONE;
+            Tenants flawed = flaw.cause() == Flaw.Cause.LATE_ADDITION || flaw.cause() == Flaw.Cause.LOST_ENTRIES
+                    ? flaw.cells().at(window)
+                    : Tenants.NONE;
             if (flawed.any()
                     && flawed.intersection(Tenants.named(rows.tenant()))
                             .intersection(Tenants.of(Objects.requireNonNullElse(rows.buckets(), BucketSet.ALL)))

@@ -1,6 +1,7 @@
 package dev.switchyard.core.revision;
 
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Says that some cells' adjusted totals may be wrong or short, and that nothing is under way to put them right.
  *
- * @param inherited whether it came with a backup. The events are not here, so no restatement ends it.
+ * @param inherited whether its events are not here, as when it came with a backup. Then no restatement ends it.
  * @param owner of a late addition: the version whose recompute replaces those rows
  */
 public record Flaw(
@@ -20,13 +21,28 @@ public record Flaw(
         RESTATEMENT("%s is restated only in part, since `restate` was abandoned"),
         RECOMPUTE("the backfills of %s are as a replaced build made them, since restating them was abandoned"),
         BACKFILLS("%s may lack accepted backfills, which were not adjustments yet when the backup was taken"),
-        LATE_ADDITION("%s may lack additions, since a job kept state, or made some after `process` had returned");
+        LATE_ADDITION("%s may lack additions, since a job kept state, or made some after `process` had returned"),
+        LOST_ENTRIES("%s may lack accepted events, which `declare-current` gave up");
 
         private final String words;
 
         Cause(String words) {
             this.words = words;
         }
+    }
+
+    /**
+     * For a log that has lost its last entries. Those can have held any tenant's events, for any window that has not sealed.
+     *
+     * @param sealedS the windows that are due by this tick have sealed
+     */
+    public static Flaw ofLostEntries(long sealedS, long nowS, Settings settings) {
+        long fromS = sealedS - Math.max(settings.latenessS(), settings.graceS());
+        return new Flaw(
+                Cause.LOST_ENTRIES,
+                Cells.overlapping(fromS, nowS + settings.maxFutureS() + 1, settings.windowsS(), Tenants.ALL),
+                true,
+                null);
     }
 
     public Flaw with(Cells others) {

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Revise.MendFailed.class, name = "mend_failed"),
     @JsonSubTypes.Type(value = Revise.Abandon.class, name = "abandon"),
     @JsonSubTypes.Type(value = Revise.HandOver.class, name = "hand_over"),
-    @JsonSubTypes.Type(value = Revise.ConfirmLevels.class, name = "confirm_levels")
+    @JsonSubTypes.Type(value = Revise.ConfirmLevels.class, name = "confirm_levels"),
+    @JsonSubTypes.Type(value = Revise.GiveUp.class, name = "give_up")
 })
 public sealed interface Revise {
     /**
@@ -62,6 +63,9 @@ public sealed interface Revise {
 
     /** Gives some cells' later backfills to a build. */
     record HandOver(Asked asked) implements Revise {}
+
+    /** Records {@link Flaw#ofLostEntries}. It needs the second cluster version. */
+    record GiveUp(Flaw flaw) implements Revise {}
 
     /** See {@link ConfirmedLevels}. */
     record ConfirmLevels(long fromS) implements Revise {}

@@ -106,6 +106,8 @@ public final class RevisionBook {
                     order -> order.in(Order.State.OPEN));
         } else if (step instanceof Revise.ConfirmLevels word) {
             revisions.confirmLevels(word.fromS(), settings.windowsS());
+        } else if (step instanceof Revise.GiveUp lost) {
+            revisions.flaws.add(lost.flaw());
         } else if (step instanceof Revise.Abandon abandon && admit(abandon.asked())) {
             revisions.abandon(abandon.asked().target().cells(settings.windowsS()));
         } else if (step instanceof Revise.HandOver over

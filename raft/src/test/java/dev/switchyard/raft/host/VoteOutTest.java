@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 class VoteOutTest {
@@ -78,6 +79,34 @@ class VoteOutTest {
             hosts.start("b");
             hosts.assertAllHeldBy(ABC);
             awaitOut(hosts, null);
+        }
+    }
+
+    @ExpectedToFail(
+            value = "an empty disk cannot know that its partner was declared gone",
+            withExceptions = AssertionError.class)
+    @Test
+    void aPartnerThatWasDeclaredGoneDoesNotGoOnWithAnEmptyDisk() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            try {
+                cutOffUntilOut(hosts);
+                hosts.stop("b");
+                hosts.heal();
+                await("c waits for b", () -> hosts.status("c").waitingFor().equals(List.of("b")));
+                await("c leads no more", () -> hosts.findLeader().isEmpty());
+                hosts.machine("c").replica.declareCurrent();
+                hosts.append(1, 100);
+            } catch (AssertionError e) {
+                throw new IllegalStateException("the set-up failed", e);
+            }
+            hosts.stopAll();
+            hosts.wipe("c");
+            hosts.start("b");
+            hosts.start("c").rejoin(hosts.group, ABC);
+
+            for (int round = 0; round < 8; round++) {
+                hosts.assertNoLeaderIsElected();
+            }
         }
     }
 

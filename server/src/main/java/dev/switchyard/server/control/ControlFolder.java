@@ -95,6 +95,10 @@ final class ControlFolder {
         return root.resolve("version.json");
     }
 
+    Path charter() {
+        return root.resolve("charter");
+    }
+
     Path founder() {
         return root.resolve("founder");
     }

@@ -69,6 +69,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     private final GroupCaller caller;
     private final LedgerClient ledger;
     private final ControlFolder folder;
+    private final CharterCheck charter;
     private final ScheduledExecutorService disk = Loops.start("control-disk");
     private final ScheduledExecutorService pauses = Loops.start("control-pauses");
     private final SeenRevision seen;
@@ -104,6 +105,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         this.caller = caller;
         this.ledger = ledger;
         folder = new ControlFolder(config);
+        charter = new CharterCheck(config.charter(), folder.charter());
         copy = new ViewCopy(config.charter(), folder.view(), disk);
         version = new KnownVersion(folder.version(), Release.THIS, disk);
         copy.onChange(() -> version.hear(timeline().routing()));
@@ -112,8 +114,8 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         clock = new NodeClock(folder.witness(), wallMs, disk);
         steward = new LocalReplicas(config, copy, clock, workers, vitals);
         moved = new MovedNodes(config.self(), config.seeds(), rpc, this::members, this::isInTouch, Loops::nowMs);
-        poller = new Poller(config, rpc, copy, steward, clock, moved);
-        founder = new Founder(config, rpc, copy, folder.founder());
+        poller = new Poller(config, rpc, copy, steward, clock, moved, charter);
+        founder = new Founder(config, rpc, copy, charter, folder.founder());
         jars = new Jars(folder.jars(), config.charter().firstJob(), caller, disk);
         register(peers);
     }
@@ -136,7 +138,8 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
             return config.self().peerAddress();
         }
         Roster.Seat seat = copy.get().roster().seats().get(node);
-        return seat == null ? null : moved.addressOf(seat.member());
+        // A replica that was rebuilt under another charter could lead.
+        return seat == null || !charter.isPassed() ? null : moved.addressOf(seat.member());
     }
 
     /** From now on it founds this node's replicas of each log that splits off. Call it after {@link #start}. */
@@ -170,6 +173,9 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
      */
     public CompletableFuture<Void> start(ReplicaHost host) throws IOException {
         steward.bind(host);
+        if (!host.replicas().isEmpty()) {
+            charter.pass();
+        }
         if (founder.decide(!host.replicas().isEmpty(), poller::peek) || folder.founding()) {
             folder.founding(true);
             steward.found();
@@ -183,7 +189,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         disk.scheduleWithFixedDelay(
                 () -> steward.rejoin(moved.isAccepted()), 0, REJOIN_EVERY_MS, TimeUnit.MILLISECONDS);
         disk.scheduleWithFixedDelay(() -> jars.keepOnly(copy.get().config().allBuilds()), 1, 1, TimeUnit.HOURS);
-        return copy.known().copy();
+        return copy.known().thenRunAsync(charter::pass, disk);
     }
 
     @Override
@@ -411,23 +417,29 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
                 });
     }
 
+    private CompletableFuture<Outcome> declareHere(Command.DeclareCurrent command) {
+
+        return new Declaration(command, steward)
+                .run(ledger, config.charter().settings(), () -> timeline().timeS(), version::get);
+    }
+
     private <T> CompletableFuture<T> ask(int method, Duration timeout, Object body, Class<T> type) {
         return caller.call(GroupId.CONTROL, method, timeout, Methods.pack(body))
                 .thenApply(reply -> Methods.unpack(reply, type));
     }
 
     private void register(RpcRegistry peers) {
-        peers.register(Methods.PEEK, copy::serve);
-        peers.register(Methods.FOUNDER, founder::serve);
+        peers.register(Methods.PEEK, charter.guard(copy::serve));
+        peers.register(Methods.FOUNDER, charter.guard(founder::serve));
         peers.register(Methods.KNOCK, poller::hearKnock);
         peers.register(Methods.MOVED, moved::serve);
         peers.register(Methods.REPORT, body -> CompletableFuture.completedFuture(Methods.pack(steward.heartbeat())));
         peers.register(
                 Methods.DECLARE,
-                body -> CompletableFuture.supplyAsync(
-                        () -> Methods.pack(steward.declareCurrent(Methods.unpack(body, Command.DeclareCurrent.class))),
-                        disk));
-        peers.register(Methods.POLL, body -> term().poll(body));
+                body -> CompletableFuture.completedFuture(Methods.unpack(body, Command.DeclareCurrent.class))
+                        .thenComposeAsync(this::declareHere, disk)
+                        .thenApply(Methods::pack));
+        peers.register(Methods.POLL, charter.guard(body -> term().poll(body)));
         peers.register(Methods.EXECUTE, body -> term().execute(body));
         peers.register(Methods.REVISION, body -> term().revision());
         peers.register(Methods.STATUS, body -> term().status());

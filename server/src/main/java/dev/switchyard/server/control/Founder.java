@@ -45,13 +45,15 @@ final class Founder {
     private final NodeConfig config;
     private final Rpc rpc;
     private final ViewCopy copy;
+    private final CharterCheck charter;
     private final Path file;
     private final Path order;
 
     /** Null until the node has looked at its disk, since a member must never be taken for new. */
     private volatile @Nullable Supplier<Word> word;
 
-    Founder(NodeConfig config, Rpc rpc, ViewCopy copy, Path file) {
+    Founder(NodeConfig config, Rpc rpc, ViewCopy copy, CharterCheck charter, Path file) {
+        this.charter = charter;
         this.config = config;
         this.rpc = rpc;
         this.copy = copy;
@@ -121,7 +123,8 @@ final class Founder {
         Map<String, Word> words = new ConcurrentHashMap<>(Map.of(config.self().name(), own));
         CompletableFuture.allOf(config.charter().founders().stream()
                         .filter(founder -> !founder.name().equals(config.self().name()))
-                        .map(founder -> rpc.call(founder.peerAddress(), Methods.FOUNDER, CALL_TIMEOUT, Bytes.EMPTY)
+                        .map(founder -> rpc.call(
+                                        founder.peerAddress(), Methods.FOUNDER, CALL_TIMEOUT, charter.pack(Map.of()))
                                 .thenApply(reply -> Methods.unpack(reply, Answer.class))
                                 .thenAccept(answer -> {
                                     if (answer.node.equals(founder.name())) {

@@ -1,7 +1,5 @@
 package dev.switchyard.server.control;
 
-import dev.switchyard.core.control.Command;
-import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.balance.ReplicaInstruction;
 import dev.switchyard.core.control.cluster.Births;
 import dev.switchyard.core.control.cluster.Heartbeat;
@@ -15,12 +13,10 @@ import dev.switchyard.raft.ReplicaHost;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.runtime.BootFolder;
 import dev.switchyard.storage.identity.DiskIdentityStore;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -199,25 +195,11 @@ final class LocalReplicas {
         return replica.handOver(node);
     }
 
-    Outcome declareCurrent(Command.DeclareCurrent command) {
-        List<GroupId> opened = new ArrayList<>();
-        new TreeMap<>(replicas()).forEach((group, replica) -> {
-            if ((command.group() == null || group.equals(command.group()))
-                    && (replica.status().lost()
-                            || !replica.status().waitingFor().isEmpty())) {
-                replica.declareCurrent();
-                opened.add(group);
-            }
-        });
-        if (opened.isEmpty()) {
-            return Outcome.done(
-                    "no such replica on " + command.node() + " waits at the gate", Map.of("groups", opened));
-        }
-
-        return Outcome.done(command.node() + "'s disk is taken as current for " + opened, Map.of("groups", opened));
+    boolean lacksEntries(GroupId group) {
+        return Objects.requireNonNull(host).lacksEntries(group);
     }
 
-    private Map<GroupId, Replica> replicas() {
+    Map<GroupId, Replica> replicas() {
         ReplicaHost bound = host;
         return bound == null ? Map.of() : bound.replicas();
     }

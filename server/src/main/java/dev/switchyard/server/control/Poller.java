@@ -47,6 +47,7 @@ final class Poller implements AutoCloseable {
     private final LocalReplicas steward;
     private final NodeClock clock;
     private final MovedNodes moved;
+    private final CharterCheck charter;
     private final ScheduledExecutorService loop = Loops.start("control-poller");
     private final Set<String> polling = new HashSet<>();
     private volatile @Nullable String knocker;
@@ -59,7 +60,15 @@ final class Poller implements AutoCloseable {
     private long searchAtMs;
     private long peekAtMs;
 
-    Poller(NodeConfig config, Rpc rpc, ViewCopy copy, LocalReplicas steward, NodeClock clock, MovedNodes moved) {
+    Poller(
+            NodeConfig config,
+            Rpc rpc,
+            ViewCopy copy,
+            LocalReplicas steward,
+            NodeClock clock,
+            MovedNodes moved,
+            CharterCheck charter) {
+        this.charter = charter;
         this.moved = moved;
         this.config = config;
         this.rpc = rpc;
@@ -94,14 +103,19 @@ final class Poller implements AutoCloseable {
         List<String> peers = new ArrayList<>(
                 copy.get().roster().members().stream().map(moved::addressOf).toList());
         Collections.shuffle(peers);
-        Bytes has = Methods.pack(copy.get().position());
+        Bytes has = charter.pack(copy.get().position());
         Stream<String> leads = Stream.concat(config.seeds().stream(), Stream.ofNullable(knocker));
         return CompletableFuture.allOf(Stream.concat(leads, peers.stream().limit(PEEKS))
                 .filter(peer -> !peer.equals(config.self().peerAddress()))
                 .distinct()
                 .map(peer -> rpc.call(peer, Methods.PEEK, PEEK_TIMEOUT, has)
                         .thenAcceptAsync(reply -> copy.update(Methods.open(reply)), loop)
-                        .exceptionally(unanswered -> null))
+                        .exceptionally(unanswered -> {
+                            if (Failures.of(unanswered).kind() == RpcException.Kind.DENIED) {
+                                noteObjection(peer, Failures.of(unanswered));
+                            }
+                            return null;
+                        }))
                 .toArray(CompletableFuture<?>[]::new));
     }
 
@@ -144,7 +158,7 @@ final class Poller implements AutoCloseable {
         if (polling.contains(address)) {
             return;
         }
-        Bytes body = Methods.pack(new Methods.Poll(copy.get().position(), steward.heartbeat()));
+        Bytes body = charter.pack(new Methods.Poll(copy.get().position(), steward.heartbeat()));
         polling.add(address);
         rpc.call(address, Methods.POLL, POLL_TIMEOUT, body)
                 .whenComplete((reply, failure) -> loop.execute(() -> {
@@ -184,8 +198,13 @@ final class Poller implements AutoCloseable {
             pulseIn(PULSE_MS / 2);
         }
         // A leader that cannot read the heartbeat fails, and nothing else would say so.
-        boolean turnedAway = failure.kind() == RpcException.Kind.DENIED || failure.kind() == RpcException.Kind.FAILED;
-        if (turnedAway && !Objects.equals(objection, failure.getMessage())) {
+        if (failure.kind() == RpcException.Kind.DENIED || failure.kind() == RpcException.Kind.FAILED) {
+            noteObjection(address, failure);
+        }
+    }
+
+    private void noteObjection(String address, RpcException failure) {
+        if (!Objects.equals(objection, failure.getMessage())) {
             objection = failure.getMessage();
             LOG.warn("{} does not let this node join: {}", address, objection);
         }

@@ -7,7 +7,9 @@ import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowView;
 import dev.switchyard.core.level.LevelQuery;
+import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.InvoiceStanding;
+import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
@@ -55,4 +57,7 @@ public interface LedgerClient {
     CompletableFuture<long[]> traffic();
 
     CompletableFuture<LedgerSummary> summary();
+
+    /** Its only write. See {@link Revise.GiveUp}. */
+    CompletableFuture<?> giveUp(Flaw flaw);
 }

@@ -11,7 +11,9 @@ import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowView;
 import dev.switchyard.core.level.LevelQuery;
+import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.InvoiceStanding;
+import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Decoder;
@@ -124,6 +126,11 @@ public final class RemoteLedger implements LedgerClient {
                 .thenApply(parts -> IntStream.range(0, Partitioner.BUCKETS)
                         .mapToLong(bucket -> parts.get(bucket % parts.size())[bucket])
                         .toArray());
+    }
+
+    @Override
+    public CompletableFuture<?> giveUp(Flaw flaw) {
+        return adjustments().revise(new Revise.GiveUp(flaw));
     }
 
     @Override

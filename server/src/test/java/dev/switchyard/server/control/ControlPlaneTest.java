@@ -1,5 +1,6 @@
 package dev.switchyard.server.control;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -19,6 +20,7 @@ import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.raft.Replica;
@@ -51,6 +53,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How a node starts, while control has no leader. */
 class ControlPlaneTest {
@@ -72,6 +76,8 @@ class ControlPlaneTest {
     private final Map<String, Word> foundersSay = new ConcurrentHashMap<>();
     private final Semaphore founderQuestions = new Semaphore(0);
     private boolean crashWhileFounding;
+    private CompletableFuture<Void> known;
+    private final Map<Integer, Bytes> sent = new ConcurrentHashMap<>();
     private final BlockingQueue<Located> located = new LinkedBlockingQueue<>();
     private Set<GroupId> askedFor = Set.of();
     private Map<GroupId, Replica> held = Map.of();
@@ -248,6 +254,44 @@ class ControlPlaneTest {
         assertThatThrownBy(() -> start("b", true)).hasMessageContaining("belongs to n0 of cluster a");
     }
 
+    @ParameterizedTest
+    @CsvSource({"fingerprint_key_low, fingerprint_key", "lateness_s, settings"})
+    void aNodeThatHasRunDoesNotStartWithAChangedCharter(String field, String part) throws Exception {
+        peersKnowControlElsewhere(Map.of());
+        ControlPlane first = start("a", false);
+        try (first) {
+            known.get();
+        }
+
+        assertThatThrownBy(() -> start(edited(field + "\":", field + "\":1"), false))
+                .hasMessageContaining(part + " changed");
+        start("a", false).close();
+    }
+
+    @Test
+    void anEmptyNodeWithAnotherCharterIsToldNothingAndCallsNoReplica() throws Exception {
+        try (ControlPlane stranger = start(edited("key_low\":", "key_low\":1"), false)) {
+            while (!sent.keySet().containsAll(Set.of(Methods.PEEK, Methods.POLL))) {
+                Thread.sleep(10);
+            }
+            assertThat(stranger.peerAddress("n1")).isNull();
+        }
+        Map<Integer, Bytes> calls = Map.of(
+                Methods.PEEK,
+                sent.get(Methods.PEEK),
+                Methods.POLL,
+                sent.get(Methods.POLL),
+                Methods.FOUNDER,
+                sent.get(Methods.PEEK));
+
+        ControlPlane member = start("a", false);
+        try (member) {
+            calls.forEach((method, body) -> assertThatThrownBy(
+                            () -> handlers.get(method).handle(body))
+                    .hasMessageContaining("differ in fingerprint_key"));
+        }
+    }
+
     @Test
     void noFlippedBitInTheOwnerFileStopsANode() throws Exception {
         start("a", false).close();
@@ -277,7 +321,9 @@ class ControlPlaneTest {
 
     @Test
     void withNoLeaderANodeIsCalledWhereItSaysItHasMoved() throws Exception {
+        peersKnowControlElsewhere(Map.of());
         try (ControlPlane plane = start("a", false)) {
+            known.get();
             Member moved = new Member("n1", "elsewhere", 7400, null);
             handlers.get(Methods.MOVED).handle(Methods.pack(moved)).get();
 
@@ -321,9 +367,19 @@ class ControlPlaneTest {
                 FOUNDERS);
     }
 
+    private static Charter edited(String from, String to) {
+        String text = new String(Json.encode(charter("a")).copy(), UTF_8);
+        assertThat(text).contains(from);
+        return Json.decode(Bytes.of(text.replace(from, to).getBytes(UTF_8)), Charter.class);
+    }
+
     private ControlPlane start(String cluster, boolean found) throws IOException {
+        return start(charter(cluster), found);
+    }
+
+    private ControlPlane start(Charter charter, boolean found) throws IOException {
         NodeConfig config =
-                new NodeConfig(charter(cluster), FOUNDERS.get(0), "host0", List.of(), data, found, null, Duration.ZERO);
+                new NodeConfig(charter, FOUNDERS.get(0), "host0", List.of(), data, found, null, Duration.ZERO);
         GroupCaller nobody = (group, method, timeout, body) -> {
             if (method == Methods.EXECUTE) {
                 commandTimeout = timeout;
@@ -348,7 +404,7 @@ class ControlPlaneTest {
                         List.of(),
                         Map.of(),
                         null));
-        plane.start(new Host());
+        known = plane.start(new Host());
         return plane;
     }
 
@@ -359,6 +415,7 @@ class ControlPlaneTest {
     private final class Peers implements Rpc {
         @Override
         public CompletableFuture<Bytes> call(String address, int method, Duration timeout, Bytes... body) {
+            sent.put(method, body[0]);
             if (method == Methods.FOUNDER) {
                 founderQuestions.release();
                 String node = "n" + address.charAt("host".length());

@@ -1,0 +1,98 @@
+package dev.switchyard.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.storage.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Where an operator lets a log go on without its last entries, no window passes for whole. */
+@Tag("long")
+class GivenUpEntriesTest {
+    /** No window can seal before a loaded machine has killed the nodes. */
+    private static final Settings SETTINGS =
+            Settings.of(List.of(2L, 10L), 30, 5, 1, 3).withSpread(3);
+
+    @Test
+    void afterAllThreeCopiesOfALogWereLost() throws IOException {
+        try (TestCluster cluster = TestCluster.of(3, SETTINGS).start()) {
+            Window window = sendAndKill(cluster);
+            for (String node : cluster.local().names()) {
+                try (Stream<Path> files = Files.walk(logOf(cluster, node))) {
+                    for (Path file : files.filter(
+                                    each -> each.getFileName().toString().startsWith("log_"))
+                            .toList()) {
+                        Files.delete(file);
+                    }
+                }
+            }
+            startUntilWarned(cluster, "has lost committed entries");
+
+            declareUntilCaughtUp(cluster, cluster.local().names());
+            assertIncomplete(cluster, window);
+        }
+    }
+
+    @Test
+    void afterTwoDisksWereLost() throws IOException {
+        try (TestCluster cluster = TestCluster.of(3, SETTINGS).start()) {
+            Window window = sendAndKill(cluster);
+            Folders.delete(cluster.local().data("node-1"));
+            Folders.delete(cluster.local().data("node-2"));
+            startUntilWarned(cluster, "only one member has data");
+
+            declareUntilCaughtUp(cluster, List.of("node-1"));
+            assertIncomplete(cluster, window);
+        }
+    }
+
+    private static Path logOf(TestCluster cluster, String node) {
+        return cluster.local().data(node).resolve("logs/partition-0");
+    }
+
+    private static Window sendAndKill(TestCluster cluster) {
+        TestCluster.await(
+                "the log has a commit mark",
+                () -> Files.exists(logOf(cluster, "node-1").resolve("committed")));
+        Window window = Window.containing(2, new HttpUser(cluster.api()).sendNow("before", 30));
+        cluster.local().killAll();
+        return window;
+    }
+
+    private static void startUntilWarned(TestCluster cluster, String warning) {
+        cluster.local().startAll(0, Map.of());
+        TestCluster.await(
+                "status says why it waits", () -> cluster.run("status").stdout().contains(warning));
+    }
+
+    private static void declareUntilCaughtUp(TestCluster cluster, List<String> nodes) {
+        TestCluster.await("all have caught up", () -> {
+            nodes.forEach(node -> cluster.run("declare-current", node, "--yes"));
+            return cluster.status().caughtUp();
+        });
+    }
+
+    private static void assertIncomplete(TestCluster cluster, Window window) {
+        HttpUser user = new HttpUser(cluster.api());
+        TestCluster.await("it can change no more", () -> {
+            JsonNode reply = user.get(window, "");
+            return reply.path("sealed").asBoolean() || reply.path("settled").asBoolean();
+        });
+        assertThat(user.get(window, "").path("status").asText()).isEqualTo("incomplete");
+        assertThat(user.statusOf(HttpUser.usagePath("tenant-0", 2, window.startS(), window.endS())))
+                .isEqualTo(410);
+
+        user.awaitLogTime(cluster.status().logTime().plusSeconds(SETTINGS.maxFutureS() + 4));
+        Window later = Window.containing(2, user.sendNow("after", 30));
+        assertThat(user.get(later, "?wait=20s").path("status").asText()).isEqualTo("final");
+    }
+}
