@@ -8,6 +8,6 @@
 No window seals until every shard is past the order, so no sealed reply changes. A waiver is the operator's word that either build's rows may seal.
 
 **Why it stays.** Undoing a shard would mean keeping both sets of rows until all have replaced theirs. That doubles a recompute's memory, to bring back rows that the operator wanted gone.
-The manual said only that a waiver abandons the recompute, and now says this too.
+Such windows are now [marked incomplete](BK27-waiver-leaves-shards-unmarked.md).
 
 **One thing to know.** The windows of a [late addition](R6-late-addition-is-invoiced.md) [stay incomplete](N-waived-recompute-clears-late-addition.md) after such a waiver, in all shards, until they are restated.

@@ -124,6 +124,7 @@ final class Client {
     /** Sends the command until it is answered. */
     void command(Command command, Consumer<Outcome> answered) {
         unanswered++;
+        referee.sent(command);
         execute(new Request("request-" + ++requests, "operator", command), answered);
     }
 

@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
@@ -53,6 +54,9 @@ final class Operator {
     /** Its guards then have a tolerance, and its candidates may spell users otherwise. */
     private final boolean countsUsers;
 
+    /** Its candidates then give a discount that their guards' tolerance allows, and a surcharge on a few backfills. */
+    private final boolean givesDiscounts;
+
     private int deployed = 1;
 
     Operator(World world, Settings settings, Client client, Decisions decisions) {
@@ -65,6 +69,7 @@ final class Operator {
                 .settings()
                 .containsKey("users");
         likesGuards = countsUsers || world.chance(0.35);
+        givesDiscounts = likesGuards && likesPlans && world.dwellsOnCorrections;
     }
 
     void start(BooleanSupplier wanted, boolean restored) {
@@ -74,6 +79,8 @@ final class Operator {
         client.machine.every(world.between(1000, 9000), wanted, this::uploadAChunk);
         if (likesGuards && world.chance(0.4)) {
             client.machine.every(1000, wanted, this::outliveAGuard);
+        } else if (givesDiscounts) {
+            client.machine.every(3000, wanted, this::changeTheDiscount);
         } else if (likesGuards && world.dwellsOnCorrections) {
             client.machine.every(500, wanted, this::failToPatchACandidate);
         }
@@ -159,6 +166,14 @@ final class Operator {
     }
 
     private Command deploy() {
+        if (givesDiscounts) {
+            Config config = decisions.state().config();
+            Map<String, String> job = new TreeMap<>(
+                    Objects.requireNonNull(config.builds().get(config.base())).settings());
+            job.putAll(
+                    Map.of("scale", "0.9", "surcharge_on", Traffic.LATE_ID + world.oneOf(List.of("a", "e1", "none"))));
+            return new Command.Deploy("v" + ++deployed, null, job);
+        }
         if (countsUsers) {
             return new Command.Deploy(
                     "v" + ++deployed,
@@ -180,7 +195,7 @@ final class Operator {
                 smallestS * world.between(1, 6),
                 Command.By.BUCKETS,
                 false,
-                countsUsers ? 1 : 0,
+                givesDiscounts ? 40 : countsUsers ? 1 : 0,
                 config.revision() % 3 == 0 ? WITH_BOUNDS : ADDED_METERS,
                 List.of(),
                 List.of());
@@ -224,6 +239,13 @@ final class Operator {
         Ramp ramp = decisions.state().config().ramp();
         if (ramp != null && ramp.guard() != 0 && ramp.phase() == Status.Phase.RAMPING && world.chance(0.15)) {
             client.command(new Command.Rollback(), rolledBack -> give(patchThatCannotLoad(ramp.candidate())));
+        }
+    }
+
+    private void changeTheDiscount() {
+        Ramp ramp = decisions.state().config().ramp();
+        if (ramp != null && ramp.phase() == Status.Phase.RAMPING && world.chance(0.5)) {
+            give(new Command.Patch(ramp.candidate(), null, Map.of("scale", "0." + world.between(70, 99)), null, true));
         }
     }
 

@@ -58,6 +58,22 @@ class GuardedBackfillsTest {
         assertThat(bills.invoice("tiny", window)).isEqualByComparingTo("10");
     }
 
+    @Test
+    void aWaiverLeavesSealedWindowsTheirGuard() {
+        Window window = guardedWindow(Map.of(), 0);
+        bills.accept(bills.event("acme", "e", window.startS(), 100));
+        bills.done(new Command.Rollback());
+        bills.seal(window);
+        bills.done(new Command.Patch("v2", null, Map.of("scale", "2"), null));
+        bills.ramp(0, "calls");
+
+        bills.done(new Command.Waive("v2"));
+        bills.run(2);
+        bills.backfill(bills.event("acme", "e", window.startS(), 1000));
+
+        assertThat(bills.invoice("acme", window)).isEqualByComparingTo("1100");
+    }
+
     /** Its guard has ended, so that no repair follows a difference. */
     private Window withTwentyEventsUnderATolerance() {
         Window window = guardedWindow(SURCHARGE, 10);

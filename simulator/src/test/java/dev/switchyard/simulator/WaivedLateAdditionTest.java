@@ -1,25 +1,11 @@
 package dev.switchyard.simulator;
 
+import static dev.switchyard.simulator.RecomputedLedger.HOLD;
+import static dev.switchyard.simulator.RecomputedLedger.ORDER_S;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.core.ledger.LedgerEntry;
-import dev.switchyard.core.ledger.LedgerState;
-import dev.switchyard.core.ledger.ShardReport;
-import dev.switchyard.core.ledger.reply.LedgerVitals;
-import dev.switchyard.core.revision.InvoiceStanding;
-import dev.switchyard.core.rows.Commit;
-import dev.switchyard.core.timeline.BucketSet;
-import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
-import dev.switchyard.core.timeline.Timeline;
-import dev.switchyard.protocol.GroupId;
-import dev.switchyard.protocol.Settings;
-import dev.switchyard.protocol.Window;
-import dev.switchyard.protocol.WindowRun;
-import dev.switchyard.simulator.node.MemorySealedStore;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.IntStream;
+import dev.switchyard.protocol.ClusterVersion;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,112 +14,45 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass
 @ValueSource(ints = {1, 2})
 class WaivedLateAdditionTest {
-    private static final Window WINDOW = new Window(2, 1_800_000_000);
-    private static final long ORDER_S = WINDOW.startS() + 1;
-    private static final Map<String, BucketSet> V1 = Map.of("v1", BucketSet.ALL);
-    private static final LedgerOrder HOLD =
-            LedgerOrder.hold("v1", ORDER_S, "v1-b1", null, ORDER_S - 2, new LedgerOrder.Reach(0, 0, true, 0, null));
-
-    private final Settings settings;
-    private final LedgerState ledger;
-    private final Lane replay;
-    private Timeline timeline;
+    private final RecomputedLedger rig;
 
     WaivedLateAdditionTest(int shards) {
-        settings = Settings.of(List.of(2L), 1, 1, 1, shards).withLedgerShards(shards);
-        ledger = new LedgerState(settings, GroupId.LEDGER, false, new MemorySealedStore(), alarm -> {
-            throw new AssertionError(alarm);
-        });
-        timeline = Timeline.EMPTY.withEpoch(V1, Map.of(), settings).withTick(ORDER_S - 2);
-        tickThrough(ORDER_S);
-        give(LedgerOrder.doubt("v1", ORDER_S, "v1-b0", 0));
-        give(HOLD);
-        replay = HOLD.replayLane(timeline.routing().newestNumber());
-        give(HOLD.replacement(ORDER_S, Map.of("v1", ORDER_S - 2)));
-        tickThrough(ORDER_S + 3);
+        rig = new RecomputedLedger(shards, ClusterVersion.FIRST);
+        rig.give(LedgerOrder.doubt("v1", ORDER_S, "v1-b0", 0));
+        rig.beginReplacing(HOLD);
     }
 
     @Test
     void aRecomputeThatFinishesPutsTheWindowRight() {
-        finishReplay();
-        sealWindow();
+        rig.finishReplay();
+        rig.sealWindow();
 
-        assertThat(isRefused()).isFalse();
+        assertThat(rig.isRefused()).isFalse();
     }
 
     @Test
     void oneThatIsWaivedLeavesItIncomplete() {
-        give(LedgerOrder.of(LedgerOrder.Kind.RELEASE, "v1", timeline.timeS()));
-        sealWindow();
+        rig.waive();
+        rig.sealWindow();
 
-        assertThat(isRefused()).isTrue();
+        assertThat(rig.isRefused()).isTrue();
     }
 
     @Test
     void soDoesOneThatGivesWayToAnotherWhichIsWaived() {
-        give(LedgerOrder.hold("v1", timeline.timeS(), "v1-b2", null, ORDER_S - 2, HOLD.reach()));
-        give(LedgerOrder.of(LedgerOrder.Kind.RELEASE, "v1", timeline.timeS()));
-        sealWindow();
+        rig.give(LedgerOrder.hold("v1", rig.timeS(), "v1-b2", null, ORDER_S - 2, HOLD.reach()));
+        rig.waive();
+        rig.sealWindow();
 
-        assertThat(isRefused()).isTrue();
+        assertThat(rig.isRefused()).isTrue();
     }
 
     @Test
     void soDoesOneDuringWhichYetAnotherBuildAddsTooLate() {
-        give(LedgerOrder.doubt("v1", timeline.timeS(), "v1-b2", 0));
-        finishReplay();
-        sealWindow();
+        rig.give(LedgerOrder.doubt("v1", rig.timeS(), "v1-b2", 0));
+        rig.finishReplay();
+        rig.sealWindow();
 
-        assertThat(isRefused()).isTrue();
-    }
-
-    private void finishReplay() {
-        advance(replay, ORDER_S);
-    }
-
-    private void sealWindow() {
-        advance(Lane.owner("v1"), timeline.timeS());
-        assertThat(ledger.reads().isSealed(WINDOW)).isTrue();
-    }
-
-    /** By a commit, or by every shard's report. */
-    private void advance(Lane lane, long toS) {
-        if (settings.ledgerShards() == 1) {
-            long fromS = ledger.reads().cursors(0).busy().stream()
-                    .filter(cursor -> cursor.lane().equals(lane))
-                    .findAny()
-                    .orElseThrow()
-                    .tickS();
-            apply(List.of(new Commit(lane, 0, fromS, toS, "v1-b3", 1, 0, true, List.of()).asChecked()), List.of());
-            return;
-        }
-        List<ShardReport.LaneReport> lanes = List.of(new ShardReport.LaneReport(lane, new long[] {toS}, List.of()));
-        LedgerVitals vitals = new LedgerVitals(0, 0, ledger.reads().summary().memory());
-        apply(
-                List.of(),
-                IntStream.range(0, settings.ledgerShards())
-                        .mapToObj(shard -> new ShardReport(shard, toS, lanes, List.of(), vitals, null))
-                        .toList());
-    }
-
-    private boolean isRefused() {
-        InvoiceStanding.Query query = new InvoiceStanding.Query("acme", List.of(WindowRun.of(WINDOW)));
-        return !ledger.reads().invoiceStanding(query).flaws().isEmpty();
-    }
-
-    private void give(LedgerOrder order) {
-        timeline = timeline.withEpoch(V1, Map.of(), null, order, settings);
-        apply(List.of(), List.of());
-    }
-
-    private void tickThrough(long tickS) {
-        while (timeline.timeS() < tickS) {
-            timeline = timeline.withTick(timeline.timeS() + 1);
-            apply(List.of(), List.of());
-        }
-    }
-
-    private void apply(List<Commit> commits, List<ShardReport> reports) {
-        ledger.apply(new LedgerEntry(0, timeline.after(0, 0), commits, reports, List.of(), List.of(), null).encode());
+        assertThat(rig.isRefused()).isTrue();
     }
 }

@@ -73,7 +73,8 @@ class OlderEntriesTest {
     private Outcome order(Command command, boolean guards) {
         Request request = new Request("r" + ++requests, "ana", command);
         if (older == null) {
-            state.apply(new Change.Order(request, revision(), BucketSet.ALL, null, Map.of(), false, List.of()));
+            state.apply(
+                    new Change.Order(request, revision(), BucketSet.ALL, null, Map.of(), false, List.of(), List.of()));
         } else {
             old(
                     "order",

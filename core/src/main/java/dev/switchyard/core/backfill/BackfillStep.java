@@ -187,7 +187,7 @@ public final class BackfillStep {
 
     private void planOwner(Window window, String owner, Tenants tenants, Routing all, Set<String> deployed) {
         Part biller = new Part(owner, deployed.contains(owner) ? owner : Recompute.baseOf(all, deployed), null);
-        GuardTerms guard = all.guardOf(window.startS());
+        GuardTerms guard = all.guardOf(window);
         boolean guarded = guard != null
                 && guard.candidate().equals(biller.version)
                 && biller.version.equals(owner)

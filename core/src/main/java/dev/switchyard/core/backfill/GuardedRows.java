@@ -7,6 +7,7 @@ import dev.switchyard.core.rows.RowDifference;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
@@ -72,12 +73,16 @@ public final class GuardedRows {
         if (undecided().isEmpty()) {
             return alone;
         }
+        // A largest amount that the total hides must not pass for equal where no share is allowed.
+        GuardTerms guard = Objects.requireNonNull(epoch.guard());
+        Bytes measure = RowReader.rowsWhere(
+                row -> guard.tolerancePercent() > 0 || guard.bounds().containsKey(row.meter()), totals);
         return compare(
                 window,
                 epoch,
-                disputed(Stream.of(totals, own.encode())),
+                disputed(Stream.of(measure, own.encode())),
                 disputed(Stream.concat(
-                        Stream.of(totals, base.encode()), leeway.stream().map(Leeway::rows))));
+                        Stream.of(measure, base.encode()), leeway.stream().map(Leeway::rows))));
     }
 
     /** The rows that count. */

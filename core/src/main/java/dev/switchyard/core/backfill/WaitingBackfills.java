@@ -8,9 +8,14 @@ import dev.switchyard.core.revision.Cells;
 import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.Tenants;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
 import java.util.BitSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -81,6 +86,29 @@ public record WaitingBackfills(long serial, BucketSet buckets, long fromS, long 
                                 buckets,
                                 Math.min(all.fromS, next.fromS),
                                 Math.max(all.untilS, next.untilS)));
+    }
+
+    /** Whether the version may have to compute any, as their window's owner or as its guard's base. */
+    public boolean mayNeed(String version, Routing routing, Settings settings) {
+        return routing.epochs().stream()
+                .flatMap(epoch -> settings.windowsS().stream().map(sizeS -> firstWindowFrom(epoch, sizeS)))
+                .filter(window -> window.startS() < untilS)
+                .distinct()
+                .anyMatch(window -> {
+                    Epoch epoch = routing.at(window.startS());
+                    GuardTerms guard = routing.guardOf(window);
+                    BucketSet checked =
+                            guard != null && guard.base().equals(version) ? epoch.guardedBuckets() : BucketSet.NONE;
+                    return !epoch.buckets(Lane.owner(version))
+                            .union(checked)
+                            .intersection(buckets)
+                            .isEmpty();
+                });
+    }
+
+    private Window firstWindowFrom(Epoch epoch, long sizeS) {
+        return Window.containing(
+                sizeS, epoch.number() == 1 ? fromS : Math.max(fromS, epoch.effectiveFromS() + sizeS - 1));
     }
 
     /** As a cluster that is restored without them has it. */

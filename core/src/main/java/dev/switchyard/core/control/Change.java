@@ -24,6 +24,7 @@ public sealed interface Change {
      * @param sealedS which windows were sealed a moment ago; null if the ledger does not answer, or it does not matter
      * @param recomputing whether the ledger had yet to finish a recompute of the command's version
      * @param held the versions whose recomputes the ledger had yet to finish
+     * @param stuckGuards those for whose base a backfill waits
      */
     record Order(
             Request request,
@@ -32,7 +33,8 @@ public sealed interface Change {
             @Nullable String objection,
             @Nullable Map<String, Long> sealedS,
             boolean recomputing,
-            List<String> held)
+            List<String> held,
+            List<GuardTerms> stuckGuards)
             implements Change {}
 
     /** The plan's next step. */

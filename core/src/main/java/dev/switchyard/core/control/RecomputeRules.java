@@ -1,13 +1,17 @@
 package dev.switchyard.core.control;
 
+import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Window;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a version's unsealed windows right: the guard's repair, {@code --recompute} by hand, and the waiver. */
@@ -256,26 +260,51 @@ final class RecomputeRules {
     Outcome waive(String version, Change.Order order) {
         Map<String, Long> sealedS = order.sealedS();
         VersionRules.deployed(state.config, version);
-        LedgerOrder last = recomputes().lastOrder(version);
-        if (sealedS == null && last != null && last.kind() == LedgerOrder.Kind.REPLACE) {
+        if (sealedS == null) {
             // A waiver drops the guard's rows. A replacement that went on without them would pass for carried out.
-            throw Refusal.because("the ledger does not answer, so a recompute may still be under way; try again");
+            throw Refusal.because("the ledger does not answer, so what still waits is unknown; try again");
         }
-        boolean held = isUnfinished(version, order);
-        boolean guarded = recomputes().activeGuards(sealedS == null ? Map.of() : sealedS).stream()
-                .anyMatch(terms -> terms.candidate().equals(version));
-        GuardTerms planned = state.timeline.routing().newest().guard();
+        List<Long> stuck = order.stuckGuards().stream()
+                .filter(terms -> terms.candidate().equals(version))
+                .map(GuardTerms::number)
+                .toList();
         // A plan in shadow has a guard, though no window of it yet.
-        guarded |= planned != null && planned.candidate().equals(version);
-        if (held) {
-            giveUp(version, "waived");
+        boolean guarded = Stream.concat(
+                        recomputes().activeGuards(sealedS).stream(),
+                        Stream.ofNullable(state.timeline.routing().newest().guard()))
+                .anyMatch(terms -> terms.candidate().equals(version));
+        List<String> done = new ArrayList<>();
+        if (isUnfinished(version, order)) {
+            String unless = recomputes().hold(version) == null ? ", unless the new rows were in place already" : "";
+            giveUp(version, "waived" + unless);
+            done.add(version + "'s recompute is abandoned" + unless);
         }
-        if (guarded) {
-            long epoch = give(LedgerOrder.of(LedgerOrder.Kind.WAIVE, version, state.timeS()));
-            state.note(actor, "waive", version + "'s windows may seal without matching the base's", epoch);
+        if (guarded || !stuck.isEmpty()) {
+            done.add(waiveGuards(version, sealedS, stuck));
         }
-        return Outcome.done(
-                version + "'s windows seal as it computes them, with no comparison", Map.of("version", version));
+        if (done.isEmpty() && recomputes().isJustWaived(version)) {
+            done.add(version + " is waived already");
+        }
+        Refusal.unless(
+                !done.isEmpty(),
+                "no guard or recompute holds up " + version
+                        + "'s windows, and no base is known to fail on their backfills; see status");
+        return Outcome.done(String.join("; ", done), Map.of("version", version));
+    }
+
+    /** Returns what it has done. */
+    private String waiveGuards(String version, Map<String, Long> sealedS, List<Long> stuck) {
+        long sealedUntilS =
+                Sealing.throughS(sealedS, Map.of()) - Math.max(state.settings.latenessS(), state.settings.graceS());
+        LedgerOrder.Waiver waiver = state.timeline.routing().clusterVersion() < ClusterVersion.SECOND
+                ? null
+                : new LedgerOrder.Waiver(sealedUntilS, stuck);
+        String sealed = waiver == null
+                ? "; nor are the backfills of any of its sealed windows compared"
+                : stuck.isEmpty() ? "" : "; nor are the backfills compared of the ramp in which one waits for the base";
+        long epoch = give(LedgerOrder.waive(version, state.timeS(), waiver));
+        state.note(actor, "waive", version + "'s windows may seal without matching the base's" + sealed, epoch);
+        return version + "'s windows seal as it computes them, with no comparison" + sealed;
     }
 
     private void giveUp(String version, String why) {
@@ -309,7 +338,7 @@ final class RecomputeRules {
     }
 
     private boolean mayDiffer(Window window) {
-        GuardTerms guard = state.timeline.routing().guardOf(window.startS());
+        GuardTerms guard = state.timeline.routing().guardOf(window);
         return guard != null && !guard.allowsNoDifference();
     }
 

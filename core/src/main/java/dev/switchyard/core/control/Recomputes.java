@@ -8,6 +8,7 @@ import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.List;
@@ -62,6 +63,19 @@ public record Recomputes(Timeline timeline, Settings settings) {
     public boolean isUnderWay(String version, long ledgerEpoch, Sealing sealing) {
         Epoch last = lastOrders().get(version);
         return last != null && (ledgerEpoch < last.number() || sealing.holds().containsKey(version));
+    }
+
+    /** Whether a waiver came after the version's last guard, and after the start of its last recompute. */
+    boolean isJustWaived(String version) {
+        boolean waived = false;
+        for (Epoch epoch : timeline.routing().epochs()) {
+            LedgerOrder order = epoch.order();
+            LedgerOrder.Kind kind = order != null && order.version().equals(version) ? order.kind() : null;
+            boolean holds = kind == LedgerOrder.Kind.HOLD
+                    || (epoch.guard() != null && epoch.guard().candidate().equals(version));
+            waived = !holds && (waived || kind == LedgerOrder.Kind.WAIVE || kind == LedgerOrder.Kind.RELEASE);
+        }
+        return waived;
     }
 
     /** Every guard that has had a window, or is about to, and is not waived. */
@@ -154,14 +168,23 @@ public record Recomputes(Timeline timeline, Settings settings) {
         return ramp != null && ramp.guard() == terms.number() && !ramp.undone();
     }
 
+    /** Those of the windows that an event of the tenant's belongs to. */
+    public Stream<GuardTerms> guardsOf(String tenant, long timeS) {
+        Routing routing = timeline.routing();
+        return settings.windowsS().stream()
+                .map(sizeS -> Window.containing(sizeS, timeS))
+                .filter(window -> routing.at(window.startS()).guardedBuckets().contains(Partitioner.bucket(tenant)))
+                .flatMap(window -> Stream.ofNullable(routing.guardOf(window)));
+    }
+
     boolean isGuardedBy(GuardTerms terms, Window window) {
-        GuardTerms guard = timeline.routing().guardOf(window.startS());
+        GuardTerms guard = timeline.routing().guardOf(window);
         return guard != null && guard.number() == terms.number();
     }
 
     /** Whether that order gives the window its guard's rows. */
     boolean follows(LedgerOrder order, Window window) {
-        GuardTerms guard = timeline.routing().guardOf(window.startS());
+        GuardTerms guard = timeline.routing().guardOf(window);
         return guard != null && order.follows(guard);
     }
 
@@ -204,7 +227,7 @@ public record Recomputes(Timeline timeline, Settings settings) {
 
     /** Whether the ledger already holds what that version's present build computes for the candidate's part of the window. */
     boolean hasRowsOf(@Nullable String like, long likeSinceS, String candidate, Window window) {
-        GuardTerms terms = timeline.routing().guardOf(window.startS());
+        GuardTerms terms = timeline.routing().guardOf(window);
         return terms != null
                 && terms.candidate().equals(candidate)
                 && Objects.equals(terms.base(), like)

@@ -4,6 +4,7 @@ import dev.switchyard.core.ledger.reply.Breach;
 import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
+import dev.switchyard.core.revision.ReplacementEnd;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
@@ -13,6 +14,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 
@@ -44,6 +46,11 @@ final class Guarding {
         if (epoch.order() != null) {
             replacements.obey(epoch.number(), epoch.order());
         }
+    }
+
+    /** See {@link Replacements#cutShortBy}. */
+    Optional<ReplacementEnd> cutShortBy(Epoch epoch) {
+        return Optional.ofNullable(epoch.order()).flatMap(replacements::cutShortBy);
     }
 
     void tick(long tickS) {

@@ -152,6 +152,7 @@ public final class LedgerState {
         for (Epoch epoch : advance.epochs()) {
             if (epoch.number() > epoch()) {
                 progress.addEpoch(epoch);
+                guarding.cutShortBy(epoch).filter(end -> !isShard()).ifPresent(revisions::ended);
                 guarding.addEpoch(epoch);
                 revisions.addEpoch(epoch);
                 noteDoubt(epoch.order());

@@ -4,6 +4,7 @@ import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
 import dev.switchyard.core.ledger.table.SpillTable;
+import dev.switchyard.core.revision.ReplacementEnd;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.GuardTerms;
@@ -17,6 +18,7 @@ import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
@@ -60,6 +62,21 @@ final class Replacements {
             case FENCE -> fence(order);
             case DOUBT -> fence(LedgerOrder.fence(version, order.atS(), Build.idAfter(version, order.build())));
         }
+    }
+
+    /** What becomes of the replacement that this order cuts short, if it does. Ask before it is obeyed. */
+    Optional<ReplacementEnd> cutShortBy(LedgerOrder order) {
+        Replacement cut = underWay.get(order.version());
+        if (!order.concernsRecompute() || cut == null || !cut.isOrdered() || (progress.isRoot() && cut.done)) {
+            return Optional.empty();
+        }
+        // A shard replaces no rows before the next tick.
+        boolean unknown = progress.isRoot() && order.atS() > cut.order.atS();
+        return Optional.of(new ReplacementEnd(
+                cut.order,
+                unknown
+                        ? ReplacementEnd.Replaced.UNKNOWN
+                        : cut.done ? ReplacementEnd.Replaced.ALL : ReplacementEnd.Replaced.NONE));
     }
 
     /** A build can be in doubt before its own fence comes. */

@@ -22,7 +22,8 @@ public record Flaw(
         RECOMPUTE("the backfills of %s are as a replaced build made them, since restating them was abandoned"),
         BACKFILLS("%s may lack accepted backfills, which were not adjustments yet when the backup was taken"),
         LATE_ADDITION("%s may lack additions, since a job kept state, or made some after `process` had returned"),
-        LOST_ENTRIES("%s may lack accepted events, which `declare-current` gave up");
+        LOST_ENTRIES("%s may lack accepted events, which `declare-current` gave up"),
+        UNREPLACED("%s may have rows of a replaced build, since a recompute was abandoned or had no log for it");
 
         private final String words;
 

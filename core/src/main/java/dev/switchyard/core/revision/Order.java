@@ -58,7 +58,7 @@ public record Order(
 
     /** Who is to mend it. */
     public List<Recompute.Share> menders(Map<String, Build> deployed, Routing routing) {
-        return Objects.requireNonNull(recompute).shares(target.fromS(), deployed, routing);
+        return Objects.requireNonNull(recompute).shares(target.span(), deployed, routing);
     }
 
     /** What is left if it is abandoned in these cells. A restatement that has recorded nothing leaves nothing. */

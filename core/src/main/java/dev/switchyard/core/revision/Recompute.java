@@ -5,6 +5,7 @@ import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,14 +39,15 @@ public record Recompute(
     }
 
     /**
-     * Who is to compute the backfills of the window that starts then. No guard sees that, so in a guarded window the base computes all that must match it. No
+     * Who is to compute the backfills of the window. No guard sees that, so in a guarded window the base computes all that must match it. No
      * other version stands in for a base that is retired.
      */
-    public List<Share> shares(long startS, Map<String, Build> deployed, Routing routing) {
+    public List<Share> shares(Window window, Map<String, Build> deployed, Routing routing) {
+        long startS = window.startS();
         String own = mender(startS, deployed, routing);
         // A repair that left the version its build left it the meters that may differ, whatever was waived since.
         boolean keptOwn = build == null && deployed.containsKey(version);
-        GuardTerms guard = keptOwn ? routing.at(startS).guard() : routing.guardOf(startS);
+        GuardTerms guard = keptOwn ? routing.at(startS).guard() : routing.guardOf(window);
         if (guard == null || !guard.candidate().equals(version)) {
             return List.of(new Share(own, meter -> true));
         }

@@ -7,9 +7,11 @@ import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,22 +28,50 @@ record RecomputeOrders(AdjustmentView view, Revisions revisions, Routing routing
         Recompute recompute = new Recompute(
                 epoch.number(), replace.version(), replace.repairsOnly() ? null : replace.build(), replace.like());
         backfilled(replace).forEach((window, buckets) -> {
-            Predicate<Order> earlier = old -> old.target().span().equals(window)
-                    && old.recompute() != null
-                    && old.recompute().version().equals(replace.version());
-            GuardTerms guard = routing.guardOf(window.startS());
+            GuardTerms guard = routing.guardOf(window);
             GuardTerms followed = guard != null && replace.follows(guard) ? guard : null;
             boolean reached =
                     (!replace.repairsOnly() || followed != null) && !replace.foundSealed(window, routing, settings);
             // An earlier order must now follow this recompute.
             if (reached
                     && (outdates(replace, reach, window, followed)
-                            || revisions.orders.all().stream().anyMatch(earlier))) {
-                // Its mend will lack the events of an earlier cluster, so it cannot stand for those.
-                revisions.orders.removeIf(earlier.and(old -> old.needsMending() || !reach.sparesBackfills()));
+                            || revisions.orders.all().stream().anyMatch(earlier(window, recompute)))) {
+                if (epoch.clusterVersion() < ClusterVersion.SECOND) {
+                    withdrawEarlier(window, recompute, reach);
+                }
                 revisions.add(Order.ofRecompute(window, buckets, recompute));
             }
         });
+    }
+
+    /** Until now it was not known whether the windows get those rows, so the orders of both outcomes have stood. */
+    void ended(Epoch epoch, boolean replaced) {
+        Predicate<Order> own = order -> order.state() != Order.State.INHERITED
+                && order.recompute() != null
+                && order.recompute().epoch() == epoch.number();
+        if (!replaced) {
+            revisions.orders.removeIf(own);
+            return;
+        }
+        for (Order order : revisions.orders.all().stream().filter(own).toList()) {
+            withdrawEarlier(
+                    order.target().span(),
+                    Objects.requireNonNull(order.recompute()),
+                    Objects.requireNonNull(Objects.requireNonNull(epoch.order()).reach()));
+        }
+    }
+
+    private void withdrawEarlier(Window window, Recompute recompute, LedgerOrder.Reach reach) {
+        // Its mend will lack the events of an earlier cluster, so it cannot stand for those.
+        revisions.orders.removeIf(
+                earlier(window, recompute).and(old -> old.needsMending() || !reach.sparesBackfills()));
+    }
+
+    private static Predicate<Order> earlier(Window window, Recompute recompute) {
+        return old -> old.target().span().equals(window)
+                && old.recompute() != null
+                && old.recompute().version().equals(recompute.version())
+                && !(old.needsMending() && old.recompute().equals(recompute));
     }
 
     /** @param followed the window's guard, if the window takes that guard's rows */

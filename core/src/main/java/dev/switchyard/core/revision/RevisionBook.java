@@ -12,6 +12,7 @@ import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import java.util.List;
 import java.util.Map;
@@ -181,6 +182,22 @@ public final class RevisionBook {
     /** Takes each order to replace once it has been carried out, since until then it may be waived. */
     public void recomputed(LedgerOrder replace) {
         lateAdditions().recomputed(replace);
+        ended(new ReplacementEnd(replace, ReplacementEnd.Replaced.ALL));
+    }
+
+    /** Takes each order to replace that a later order has cut short. */
+    public void ended(ReplacementEnd end) {
+        Routing routing = ledger.routing().get();
+        routing.epochs().stream()
+                .filter(epoch -> end.order().equals(epoch.order()))
+                .reduce((older, newer) -> newer)
+                .filter(epoch -> epoch.clusterVersion() >= ClusterVersion.SECOND
+                        && end.order().reach() != null)
+                .ifPresent(epoch -> {
+                    new RecomputeOrders(adjustments(), revisions, routing, settings)
+                            .ended(epoch, end.replaced() == ReplacementEnd.Replaced.ALL);
+                    new UnreplacedRows(revisions, routing, settings).ended(end);
+                });
     }
 
     private LateAdditions lateAdditions() {

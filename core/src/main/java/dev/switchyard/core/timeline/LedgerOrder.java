@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param replayAfterS the tick after which the log is read again; null if it is not
  * @param sealedS for a replacement: which windows the ledger's root had sealed when it began to hold the rest
  * @param reach null in orders up to release 0.3, and in those that recompute nothing
+ * @param waiver null unless it is one. Before the second cluster version, each took the guard from all of its version's windows.
  */
 public record LedgerOrder(
         Kind kind,
@@ -26,7 +27,27 @@ public record LedgerOrder(
         @Nullable String like,
         @Nullable Long replayAfterS,
         Map<String, Long> sealedS,
-        @Nullable Reach reach) {
+        @Nullable Reach reach,
+        @Nullable Waiver waiver) {
+    public LedgerOrder(
+            Kind kind,
+            String version,
+            long atS,
+            String build,
+            @Nullable String like,
+            @Nullable Long replayAfterS,
+            Map<String, Long> sealedS,
+            @Nullable Reach reach) {
+        this(kind, version, atS, build, like, replayAfterS, sealedS, reach, null);
+    }
+
+    /**
+     * Which windows lose their guard. It matters to a sealed one for its backfills.
+     *
+     * @param sealedUntilS those that end by then had sealed, and keep it
+     * @param wholeGuards the numbers of the guards that lose their sealed windows too
+     */
+    public record Waiver(long sealedUntilS, List<Long> wholeGuards) {}
 
     /**
      * Which rows a recompute replaces, and with what.
@@ -95,6 +116,19 @@ public record LedgerOrder(
 
     public static LedgerOrder of(Kind kind, String version, long atS) {
         return new LedgerOrder(kind, version, atS, "", null, null, Map.of(), null);
+    }
+
+    public static LedgerOrder waive(String version, long atS, @Nullable Waiver waiver) {
+        return new LedgerOrder(Kind.WAIVE, version, atS, "", null, null, Map.of(), null, waiver);
+    }
+
+    /** Whether it takes an earlier epoch's guard from a window that ends then. */
+    public boolean waives(GuardTerms terms, long windowEndS) {
+        return kind == Kind.WAIVE
+                && version.equals(terms.candidate())
+                && (waiver == null
+                        || windowEndS > waiver.sealedUntilS()
+                        || waiver.wholeGuards().contains(terms.number()));
     }
 
     public static LedgerOrder fence(String version, long atS, String build) {

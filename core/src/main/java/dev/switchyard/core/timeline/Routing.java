@@ -176,8 +176,17 @@ public record Routing(List<Epoch> epochs) {
         return epochs.get(indexAt(windowStartS));
     }
 
-    /** What guards the candidate's rows in the windows that start then, also once they are sealed. Null if nothing does. */
+    /** What guards the candidate's rows in the window, also once it is sealed. Null if nothing does. */
+    public @Nullable GuardTerms guardOf(Window window) {
+        return guardOf(window.startS(), window.endS());
+    }
+
+    /** What guards every window of the epoch that is in force then. Null if a waiver may have taken it from any. */
     public @Nullable GuardTerms guardOf(long windowStartS) {
+        return guardOf(windowStartS, Long.MAX_VALUE);
+    }
+
+    private @Nullable GuardTerms guardOf(long windowStartS, long windowEndS) {
         int index = indexAt(windowStartS);
         GuardTerms guard = epochs.get(index).guard();
         if (guard == null || epochs.get(index).guardedBuckets().isEmpty()) {
@@ -185,9 +194,7 @@ public record Routing(List<Epoch> epochs) {
         }
         boolean waived = epochs.subList(index, epochs.size()).stream()
                 .map(Epoch::order)
-                .anyMatch(order -> order != null
-                        && order.kind() == LedgerOrder.Kind.WAIVE
-                        && order.version().equals(guard.candidate()));
+                .anyMatch(order -> order != null && order.waives(guard, windowEndS));
         return waived ? null : guard;
     }
 

@@ -136,7 +136,7 @@ final class ControlLeaderHost {
             throw notLeader();
         }
         Request request = Methods.unpack(body, Request.class);
-        return serve(reply -> prepareFor(request.command())
+        return serve(reply -> prepareFor(request)
                 .thenRun(() -> postFor(
                         reply,
                         () -> leader.execute(
@@ -245,12 +245,20 @@ final class ControlLeaderHost {
         }
     }
 
-    private CompletableFuture<?> prepareFor(Command command) {
+    private CompletableFuture<?> prepareFor(Request request) {
+        Command command = request.command();
         if (command instanceof Command.RampSet set
                 && set.by() == Command.By.TRAFFIC
                 && set.percent() > 0
                 && set.percent() < 100) {
             return askTraffic();
+        }
+        if (leader.dependsOnBackfills(request)) {
+            return ledger.waitingBackfills()
+                    .orTimeout(LEDGER_WAIT_MS, TimeUnit.MILLISECONDS)
+                    .exceptionally(unanswered -> List.of())
+                    .thenAcceptAsync(leader::observeBackfills, this::post)
+                    .thenCompose(observed -> askSummary(LEDGER_WAIT_MS));
         }
         return ControlLeader.dependsOnLedger(command)
                 ? askSummary(LEDGER_WAIT_MS)

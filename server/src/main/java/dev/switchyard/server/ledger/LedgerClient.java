@@ -1,5 +1,6 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
@@ -43,6 +44,9 @@ public interface LedgerClient {
 
     /** Whether the adjustments hold all that was backfilled for the tenant before this call. It waits a little for that. */
     CompletableFuture<Boolean> hasBackfillsOf(String tenant);
+
+    /** By log, its confirmed backfills that are not adjustments after a short wait; empty for one that does not answer. */
+    CompletableFuture<List<Optional<List<WaitingBackfills>>>> waitingBackfills();
 
     /** The epoch that fixed the window's owners; empty if it has not opened. */
     CompletableFuture<Optional<Epoch>> owners(Window window);

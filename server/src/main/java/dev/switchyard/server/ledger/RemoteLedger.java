@@ -1,7 +1,9 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.ledger.ShardReport;
 import dev.switchyard.core.ledger.ShardReportReply;
@@ -184,6 +186,14 @@ public final class RemoteLedger implements LedgerClient {
     @Override
     public CompletableFuture<Boolean> hasBackfillsOf(String tenant) {
         return backlog().logsBehind(tenant).thenApply(behind -> behind == 0);
+    }
+
+    @Override
+    public CompletableFuture<List<Optional<List<WaitingBackfills>>>> waitingBackfills() {
+        return new LogDues(calls.caller(), adjustments())
+                .ask()
+                .thenApply(dues ->
+                        dues.stream().map(due -> due.map(LogDue::waiting)).toList());
     }
 
     public BackfillBacklog backlog() {

@@ -198,7 +198,8 @@ class ControlPlaneTest {
         state.apply(new Change.Joined(FOUNDERS, 0));
         state.replay(new ControlEntry.Tick(1_800_000_000));
         Command create = new Command.CreateToken("reader", Tokens.hash("second"), Grant.Role.READ, null);
-        state.apply(new Change.Order(new Request("r", "ana", create), 0, null, null, null, false, List.of()));
+        state.apply(
+                new Change.Order(new Request("r", "ana", create), 0, null, null, null, false, List.of(), List.of()));
         peersKnow = new View(state.config(), state.roster(), state.timeline());
         try (ControlPlane plane = start("a", true)) {
             assertThat(List.of(rejoined.take(), rejoined.take(), rejoined.take()))

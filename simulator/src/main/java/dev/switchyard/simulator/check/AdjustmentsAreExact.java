@@ -37,6 +37,8 @@ public final class AdjustmentsAreExact {
     private final Decisions decisions;
     private final Restatements restatements;
     private final LedgerState ledger;
+    private final OneBuildBills oneBuild;
+    private final Set<Cell> backfilled = new HashSet<>();
     private final Set<AcceptedEvents.Backfilled> billed = new HashSet<>();
 
     AdjustmentsAreExact(
@@ -44,7 +46,9 @@ public final class AdjustmentsAreExact {
             AcceptedEvents events,
             Decisions decisions,
             Restatements restatements,
-            LedgerState ledger) {
+            LedgerState ledger,
+            OneBuildBills oneBuild) {
+        this.oneBuild = oneBuild;
         this.settings = settings;
         this.events = events;
         this.decisions = decisions;
@@ -70,7 +74,8 @@ public final class AdjustmentsAreExact {
                                         each.start().getEpochSecond()),
                                 each.tenant())));
         newlyCovered(partition)
-                .forEach((cell, usage) -> check(cell, usage, Objects.requireNonNullElse(made.remove(cell), List.of())));
+                .forEach((cell, usage) -> check(
+                        cell, usage, slice.basis().builds(), Objects.requireNonNullElse(made.remove(cell), List.of())));
         Violation.unless(made.isEmpty(), "adjustments with no new event behind them: %s", made.values());
     }
 
@@ -93,7 +98,7 @@ public final class AdjustmentsAreExact {
         return cells;
     }
 
-    private void check(Cell cell, List<Usage> usage, List<Adjustment> made) {
+    private void check(Cell cell, List<Usage> usage, Map<String, String> builds, List<Adjustment> made) {
         String owner = decisions.epochOf(cell.window).owner(Partitioner.bucket(cell.tenant));
         Set<String> deployed = decisions.state().config().builds().keySet();
         Set<String> billers = new HashSet<>(deployed.contains(owner) ? Set.of() : decisions.bases());
@@ -105,9 +110,19 @@ public final class AdjustmentsAreExact {
             billers.add(guard.base());
         }
         Map<Expected.Series, Expected.Sum> rows = new HashMap<>();
+        // Only a level's changes are judged one by one, and so may come from two versions.
+        Set<List<?>> recorded = new HashSet<>();
         for (Adjustment each : made) {
             Violation.unless(billers.contains(each.version()), "%s owns the window of %s", owner, each);
-            Violation.unless(rows.put(seriesOf(each), sumOf(each)) == null, "%s was recorded twice", each);
+            Violation.unless(
+                    recorded.add(List.of(seriesOf(each), "level".equals(each.aggregate()) ? each.version() : "")),
+                    "%s was recorded twice",
+                    each);
+            rows.merge(seriesOf(each), sumOf(each), (one, other) -> one.plus(other, Aggregate.SUM));
+        }
+        boolean isFirst = backfilled.add(cell);
+        if (restating.isEmpty()) {
+            oneBuild.billed(cell.window, usage, builds, isFirst, rows);
         }
         Violation.unless(isBilledBy(billers, usage, rows), "%s are not what %s make of %s", made, billers, usage);
         boolean mustMatch = restating.isEmpty()
@@ -162,6 +177,10 @@ public final class AdjustmentsAreExact {
     private static Expected.Sum sumOf(Adjustment each) {
         return new Expected.Sum(
                 each.count(), each.withoutValue(), each.aggregate() == null ? each.sum() : each.value(), 0);
+    }
+
+    boolean isBilled(AcceptedEvents.Backfilled event) {
+        return billed.contains(event);
     }
 
     public boolean areAllRecorded() {

@@ -114,8 +114,12 @@ public final class Books {
         return rows;
     }
 
+    Map<Series, Sum> sealedRows(Window window) {
+        return sealedRows.getOrDefault(window, Map.of());
+    }
+
     Outcomes sealedRows(Window window, String tenant) {
-        Map<Series, Sum> rows = new HashMap<>(sealedRows.getOrDefault(window, Map.of()));
+        Map<Series, Sum> rows = new HashMap<>(sealedRows(window));
         rows.keySet().removeIf(series -> !series.tenant().equals(tenant));
         return Outcomes.exactly(rows);
     }

@@ -127,6 +127,12 @@ final class Expected {
         added.forEach((series, sum) -> rows.merge(series, sum, (one, other) -> one.plus(other, series.aggregate)));
     }
 
+    static Map<Series, Sum> sum(Map<Series, Sum> some, Map<Series, Sum> others) {
+        Map<Series, Sum> rows = new HashMap<>(some);
+        add(others, rows);
+        return rows;
+    }
+
     /** What a build with these settings makes of some events. */
     static Map<Series, Sum> rowsOf(List<Usage> usage, Map<String, String> settings) {
         Map<Series, Sum> rows = new HashMap<>();

@@ -24,8 +24,13 @@ record Recipes(Decisions decisions) {
                 .orElseThrow();
     }
 
-    /** @param byMs recomputes that the ledger had reached by then must have put it right */
-    Outcomes backfill(Usage event, Window window, long byMs) {
+    /**
+     * What one of a tenant's backfills may add to a window.
+     *
+     * @param all the tenant's backfills there, which a mend judges together
+     * @param byMs recomputes that the ledger had reached by then must have put it right
+     */
+    Outcomes backfill(Usage event, List<Usage> all, Window window, long byMs) {
         Epoch epoch = decisions.epochOf(window);
         String owner = epoch.owner(Partitioner.bucket(event.identity().tenant()));
         Set<Map<String, String>> own = ownersJobs(owner, window, byMs);
@@ -36,15 +41,41 @@ record Recipes(Decisions decisions) {
         if (guard == null || !guard.candidate().equals(owner)) {
             return billed(event, own);
         }
-        Outcomes base = billed(event, decisions.builds.jobsOf(guard.base(), null));
+        List<Map<String, String>> ofBase = decisions.builds.jobsOf(guard.base(), null);
+        Outcomes base = billed(event, ofBase);
         Outcomes either = base.or(billed(event, own));
-        if (decisions.builds.guardOf(epoch) == null
-                || guard.tolerancePercent() > 0
-                || isRetired(guard.base())
-                || isRetired(owner)) {
+        if (decisions.builds.guardOf(epoch) == null || isRetired(guard.base()) || isRetired(owner)) {
             return either;
         }
-        return base.where(mayDiffer(guard).negate()).plus(either.where(mayDiffer(guard)));
+        Allowed allowed = new Allowed(guard);
+        Predicate<Expected.Series> passes = row -> guard.expectDiff().contains(row.meter())
+                || (allowed.byShare(row) && alwaysPasses(row, all, allowed, ofBase, own));
+        Predicate<Expected.Series> mayPass = passes.or(allowed::byShare);
+        return billed(event, own)
+                .where(passes)
+                .plus(either.where(mayPass.and(passes.negate())))
+                .plus(base.where(mayPass.negate()));
+    }
+
+    /** A sum with no credits stays within any share that each of its events is within, however they are grouped. */
+    private static boolean alwaysPasses(
+            Expected.Series row,
+            List<Usage> all,
+            Allowed allowed,
+            Collection<Map<String, String>> ofBase,
+            Collection<Map<String, String>> own) {
+        List<Usage> added = all.stream()
+                .filter(event -> event.identity().meter().equals(row.meter()))
+                .toList();
+        return !added.isEmpty()
+                && added.stream()
+                        .allMatch(event -> event.valueOrZero().signum() >= 0
+                                && ofBase.stream()
+                                        .allMatch(baseJob -> own.stream()
+                                                .allMatch(job -> allowed.test(
+                                                        row,
+                                                        Expected.rowsOf(List.of(event), baseJob),
+                                                        Expected.rowsOf(List.of(event), job)))));
     }
 
     static Predicate<Expected.Series> mayDiffer(GuardTerms guard) {

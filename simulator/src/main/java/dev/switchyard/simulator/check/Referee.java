@@ -4,6 +4,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlEntry;
+import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.cluster.Births;
 import dev.switchyard.core.control.cluster.Charter;
@@ -70,6 +71,7 @@ public final class Referee {
     private final ShadowsAreFair shadows;
     private final BadRowsNeverSeal guarded;
     private final BadBuildsGo badBuilds;
+    private final OneBuildBills oneBuild;
     private final OneVersionOneAnswer answers = new OneVersionOneAnswer();
     private final Set<Window> unsealed = new TreeSet<>();
     private long position;
@@ -95,7 +97,8 @@ public final class Referee {
                 (tenant, window) -> ledger.reads().corrections().unfinished().flaws().stream()
                         .anyMatch(flaw -> flaw.cells().at(window).contains(tenant)));
         invoices = new InvoicesAreExact(books);
-        adjustments = new AdjustmentsAreExact(settings, events, decisions, books.restatements, ledger);
+        oneBuild = new OneBuildBills(books, events, decisions, ledger);
+        adjustments = new AdjustmentsAreExact(settings, events, decisions, books.restatements, ledger, oneBuild);
         exact = new FinalIsExact(settings, events, decisions);
         versions = new VersionsOnlyRise(settings, decisions, expected, new Repairs(settings, events, decisions));
         guarded = new BadRowsNeverSeal(decisions, expected);
@@ -137,6 +140,7 @@ public final class Referee {
         if (accepted.backfilled()) {
             world.note("log " + accepted.partition() + " takes a backfill: " + accepted.event());
             books.backfilled(accepted.event(), world.nowMs());
+            oneBuild.logged(accepted.event());
         } else {
             settings.windowsS()
                     .forEach(sizeS -> unsealed.add(
@@ -224,6 +228,7 @@ public final class Referee {
     private void decided(ControlEntry entry) {
         long beforeS = decisions.state().timeline().timeS();
         long epochBefore = decisions.state().timeline().routing().newestNumber();
+        List<JobVersion> versionsBefore = decisions.state().config().versions();
         decisions.read(
                 entry, version -> ledger.reads().summary().sealing().holds().containsKey(version));
         decisions.state().timeline().routing().epochs().stream()
@@ -232,7 +237,14 @@ public final class Referee {
                 .forEach(order -> {
                     world.note(order.toString());
                     badBuilds.ordered(order);
+                    if (order.kind() == LedgerOrder.Kind.WAIVE) {
+                        oneBuild.waived(order.version(), epochBefore + 1);
+                    }
                 });
+        decisions.state().config().versions().stream()
+                .filter(version -> version.stage() == JobVersion.Stage.RETIRED && !versionsBefore.contains(version))
+                .forEach(version -> oneBuild.retired(version.name(), adjustments::isBilled));
+        oneBuild.tick();
         Births births = decisions.state().roster().births();
         if (births != null) {
             events.split(births.count(), decisions.state().timeline().routing().widths());
@@ -316,7 +328,12 @@ public final class Referee {
         }
     }
 
+    public void sent(Command command) {
+        oneBuild.sent(command);
+    }
+
     public void answered(Command command, Outcome outcome) {
+        oneBuild.answered(command);
         commands.answered(command, outcome);
     }
 

@@ -137,7 +137,13 @@ record RightTotals(
             }
         }
         Outcomes usual = restatedWith == null
-                ? books.recipes.backfill(event, window, recomputedByMs)
+                ? books.recipes.backfill(
+                        event,
+                        books.backfillsOf(window, tenant).stream()
+                                .map(each -> each.event)
+                                .toList(),
+                        window,
+                        recomputedByMs)
                 : Recipes.billed(event, List.of(restatedWith));
         return jobs.isEmpty() ? usual : usual.or(Recipes.billed(event, jobs));
     }

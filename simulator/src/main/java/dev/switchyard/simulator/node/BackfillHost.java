@@ -19,11 +19,8 @@ import dev.switchyard.job.Job;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
-import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
-import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.ledger.TotalsSoFar;
-import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -158,11 +155,12 @@ final class BackfillHost implements Backfiller.Host {
 
     @Override
     public void totals(Window window, Bytes rows, Consumer<WindowSoFar> totals, Runnable failed) {
-        Settings settings = node.cluster.charter.settings();
-        NoThreads atOnce = new NoThreads(Runnable::run);
-        RemoteLedger ledger =
-                new RemoteLedger(settings, new Calls(node.cluster, node.machine), new Readers(atOnce, atOnce));
-        var unused = TotalsSoFar.read(ledger, settings.smallestS(), window, rows, true)
+        var unused = TotalsSoFar.read(
+                        Calls.ledger(node.cluster, node.machine),
+                        node.cluster.charter.settings().smallestS(),
+                        window,
+                        rows,
+                        true)
                 .whenComplete((found, failure) ->
                         node.machine.after(0, failure == null ? () -> totals.accept(found) : failed));
     }

@@ -3,6 +3,8 @@ package dev.switchyard.simulator.node;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.server.ledger.RemoteLedger;
+import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.simulator.world.Machine;
 import dev.switchyard.simulator.world.Replica;
 import dev.switchyard.transport.Futures;
@@ -86,5 +88,11 @@ record Calls(Cluster cluster, Machine from) implements GroupCaller {
     public CompletableFuture<Void> pause(long spanMs) {
         // A node tries again sooner, which would only make the run slow.
         return from.pause(Math.max(spanMs, RETRY_MS));
+    }
+
+    /** A real node's client of the ledger, on that machine. */
+    static RemoteLedger ledger(Cluster cluster, Machine machine) {
+        NoThreads atOnce = new NoThreads(Runnable::run);
+        return new RemoteLedger(cluster.charter.settings(), new Calls(cluster, machine), new Readers(atOnce, atOnce));
     }
 }

@@ -19,6 +19,7 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.simulator.world.ModelLog;
 import dev.switchyard.simulator.world.Replica;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -143,7 +144,15 @@ public final class ControlReplica extends Replica<Bytes> {
                 term.execute(request, reply, world.nowMs());
             }
         };
-        if (ControlLeader.dependsOnLedger(request.command()) || request.command() instanceof Command.RampSet) {
+        if (term.dependsOnBackfills(request)) {
+            var unused = Calls.ledger(cluster, machine)
+                    .waitingBackfills()
+                    .exceptionally(unanswered -> List.of())
+                    .thenAccept(byLog -> machine.after(0, () -> {
+                        term.observeBackfills(byLog);
+                        observeLedger(term, execute);
+                    }));
+        } else if (ControlLeader.dependsOnLedger(request.command()) || request.command() instanceof Command.RampSet) {
             observeLedger(term, execute);
         } else {
             execute.run();

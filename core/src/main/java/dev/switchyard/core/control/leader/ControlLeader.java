@@ -1,6 +1,7 @@
 package dev.switchyard.core.control.leader;
 
 import dev.switchyard.core.Log;
+import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlEntry;
@@ -31,6 +32,7 @@ import dev.switchyard.core.control.cluster.Placement;
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.WorkerReport;
@@ -89,6 +91,7 @@ public final class ControlLeader {
     private long ledgerAtMs;
     private long @Nullable [] traffic;
     private long trafficAtMs;
+    private @Nullable List<WaitingBackfills> waitingBackfills;
     private long nowMs;
     private long tickedS;
     private long lookAtMs;
@@ -237,6 +240,18 @@ public final class ControlLeader {
     public void observeTraffic(long[] byBucket, long nowMs) {
         traffic = byBucket;
         trafficAtMs = nowMs;
+    }
+
+    /** Asking takes seconds while a backfill is stuck, so a resend that has its answer must not. */
+    public boolean dependsOnBackfills(Request request) {
+        return request.command() instanceof Command.Retire && state.answer(request.id()) == null;
+    }
+
+    /** Needed just before a request that depends on it: what each log says, if it answers. No answers at all mean that none could be asked. */
+    public void observeBackfills(List<Optional<List<WaitingBackfills>>> byLog) {
+        waitingBackfills = byLog.isEmpty() || byLog.contains(Optional.empty())
+                ? null
+                : byLog.stream().flatMap(Optional::stream).flatMap(List::stream).toList();
     }
 
     /** See {@link Widener#choose}. */
@@ -416,6 +431,10 @@ public final class ControlLeader {
                     ? objection
                     : RetirementCheck.duty(
                             state.timeline, retire.version(), state.config.builds(), state.settings, recentLedger());
+            objection = objection != null
+                    ? objection
+                    : RetirementCheck.backfills(
+                            state.timeline.routing(), retire.version(), state.settings, waitingBackfills);
         } else if (request.command() instanceof Command.RemoveNode remove && census.up(remove.node(), nowMs) != null) {
             objection = remove.node() + " is running and would join again; stop it first";
         } else if (request.command() instanceof Command.FinalizeUpgrade upgrade) {
@@ -429,14 +448,15 @@ public final class ControlLeader {
         LedgerSummary seen = dependsOnLedger(request.command()) ? recentLedger() : null;
         String rebuilt = rebuiltBy(request.command());
         Map<String, Long> sealedS = seen == null ? null : seen.sealing().sealedS();
-        if (seen != null && rebuilt != null) {
-            sealedS = seen.sealing().sealedOf(rebuilt);
-        }
         String held = request.command() instanceof Command.Waive waive ? waive.version() : rebuilt;
+        if (seen != null && held != null) {
+            sealedS = seen.sealing().sealedOf(held);
+        }
         boolean recomputing = seen != null && held != null && isRecomputing(held);
         List<String> allHeld = new Recomputes(state.timeline, state.settings)
                 .lastOrders().keySet().stream().filter(this::isRecomputing).toList();
-        return new Change.Order(request, state.config.revision(), buckets, objection, sealedS, recomputing, allHeld);
+        return new Change.Order(
+                request, state.config.revision(), buckets, objection, sealedS, recomputing, allHeld, stuckGuards());
     }
 
     private @Nullable String rebuiltBy(Command command) {
@@ -469,6 +489,19 @@ public final class ControlLeader {
                 .flatMap(node -> node.beat().workers().stream())
                 .filter(worker -> worker.lane().version().equals(version))
                 .flatMap(worker -> worker.stuck().stream());
+    }
+
+    /** The guards whose base fails on a backfill that it must check. */
+    private List<GuardTerms> stuckGuards() {
+        Recomputes known = new Recomputes(state.timeline, state.settings);
+        return state.config.builds().keySet().stream()
+                .flatMap(base -> stuck(base)
+                        .filter(WorkerReport.Stuck::inBackfill)
+                        .flatMap(event ->
+                                known.guardsOf(event.tenant(), event.time().getEpochSecond()))
+                        .filter(terms -> terms.base().equals(base)))
+                .distinct()
+                .toList();
     }
 
     /** Whatever calls for one of these changes is still so at the next look, so a lost one needs no retry. */

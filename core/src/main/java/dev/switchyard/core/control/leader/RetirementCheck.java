@@ -1,13 +1,16 @@
 package dev.switchyard.core.control.leader;
 
+import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.control.Words;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Settings;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +46,24 @@ final class RetirementCheck {
                         .formatted(terms.candidate(), terms.base(), Words.time(known.endsAtS(terms))))
                 .findFirst()
                 .orElseGet(() -> ledger == null ? null : mending(timeline.routing(), version, deployed, ledger));
+    }
+
+    /**
+     * Why it must stay for backfills that are confirmed, and not billed yet; null if it need not.
+     *
+     * @param waiting null if some log has not said
+     */
+    static @Nullable String backfills(
+            Routing routing, String version, Settings settings, @Nullable List<WaitingBackfills> waiting) {
+        if (waiting == null) {
+            return WaitingBackfills.unknown(BucketSet.ALL, Long.MAX_VALUE).mayNeed(version, routing, settings)
+                    ? "a log does not answer, and may have backfills for " + version + " to compute; try again"
+                    : null;
+        }
+        return waiting.stream().anyMatch(some -> some.mayNeed(version, routing, settings))
+                ? version
+                        + " has backfills to compute; try again once they are adjustments. Status shows if one is stuck"
+                : null;
     }
 
     /** Why a version must stay for the backfills of a recomputed window, which outlast its seal; null if it need not. */

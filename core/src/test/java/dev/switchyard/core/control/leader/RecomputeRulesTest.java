@@ -12,9 +12,12 @@ import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -179,6 +182,36 @@ class RecomputeRulesTest {
         rig.runUntil(() -> !first.isEmpty());
 
         assertThat(first.get(0).message()).contains("abandoned");
+    }
+
+    @Test
+    void aWaiverFreesABackfillOnWhichTheBaseFailsAndIsRefusedIfNothingWaits() {
+        rampAndRollBack();
+        Window first = Window.containing(60, rig.state.timeS());
+        rampAndRollBack();
+        Window second = Window.containing(60, rig.state.timeS());
+        rig.run(100);
+        assertThat(rig.refused(new Command.Waive("v2"))).contains("no guard or recompute holds up");
+        String tenant = IntStream.range(0, 100)
+                .mapToObj(i -> "t" + i)
+                .filter(name -> rig.state
+                        .timeline()
+                        .routing()
+                        .at(second.startS())
+                        .owner(Partitioner.bucket(name))
+                        .equals("v2"))
+                .findFirst()
+                .orElseThrow();
+        stuck = List.of(new WorkerReport.Stuck(
+                3, tenant, "m", "s", "e7", Instant.ofEpochSecond(second.startS()), "it throws", false, true, null));
+        failTrialsOn("");
+        rig.run(1);
+
+        rig.done(new Command.Waive("v2"));
+        rig.done(new Command.Waive("v2"));
+
+        assertThat(known().guardsOf(tenant, second.startS())).isEmpty();
+        assertThat(known().guardsOf(tenant, first.startS())).isNotEmpty();
     }
 
     @Test

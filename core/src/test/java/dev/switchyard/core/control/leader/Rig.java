@@ -2,6 +2,7 @@ package dev.switchyard.core.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.ControlEntry;
@@ -48,6 +49,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
@@ -102,6 +104,7 @@ final class Rig {
     /** For the nodes that are not in {@link #strains}. */
     Function<String, Heartbeat.Strain> gauge = node -> Heartbeat.Strain.IDLE;
 
+    Optional<List<WaitingBackfills>> waitingBackfills = Optional.of(List.of());
     boolean copying = true;
     boolean committing = true;
     boolean ledgerUp = true;
@@ -458,5 +461,6 @@ final class Rig {
                         null),
                 nowMs);
         leader.observeTraffic(traffic, nowMs);
+        leader.observeBackfills(List.of(waitingBackfills));
     }
 }

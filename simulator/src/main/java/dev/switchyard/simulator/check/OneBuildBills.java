@@ -1,0 +1,192 @@
+package dev.switchyard.simulator.check;
+
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.ledger.LedgerState;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.job.Aggregate;
+import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Window;
+import dev.switchyard.simulator.check.Expected.Series;
+import dev.switchyard.simulator.check.Expected.Sum;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A backfill's rows are its window's owner's, but for those that a guard forbids, which are the base's. No later waiver or
+ * retirement changes that.
+ */
+final class OneBuildBills {
+    /** What control knows of the ledger is no older. */
+    private static final long STALE_S = 15;
+
+    /** How things stood when a command was first sent: the tick by which windows had long sealed, and the count of backfills. */
+    private record Sent(long sealedS, int backfills) {}
+
+    private record Waiver(String candidate, long epoch, long sealedS) {}
+
+    private final Books books;
+    private final AcceptedEvents events;
+    private final Decisions decisions;
+    private final LedgerState ledger;
+    private final TreeMap<Long, Long> sealedByTickS = new TreeMap<>(Map.of(Long.MIN_VALUE, 0L));
+    private final IdentityHashMap<Command, Sent> unanswered = new IdentityHashMap<>();
+    private final List<Waiver> waivers = new ArrayList<>();
+    private final Map<Usage, Long> sealedWhenLoggedS = new HashMap<>();
+
+    OneBuildBills(Books books, AcceptedEvents events, Decisions decisions, LedgerState ledger) {
+        this.books = books;
+        this.events = events;
+        this.decisions = decisions;
+        this.ledger = ledger;
+    }
+
+    void tick() {
+        sealedByTickS.put(decisions.timeS(), ledger.reads().sealedThroughS());
+    }
+
+    void logged(Usage backfill) {
+        sealedWhenLoggedS.put(backfill, ledger.reads().sealedThroughS());
+    }
+
+    void sent(Command command) {
+        long sealedS = Objects.requireNonNull(sealedByTickS.floorEntry(decisions.timeS() - STALE_S))
+                .getValue();
+        unanswered.put(command, new Sent(sealedS, events.backfilled().size()));
+    }
+
+    void answered(Command command) {
+        unanswered.remove(command);
+    }
+
+    void waived(String candidate, long epoch) {
+        waivers.add(new Waiver(
+                candidate,
+                epoch,
+                attempts(new Command.Waive(candidate))
+                        .mapToLong(Sent::sealedS)
+                        .min()
+                        .orElse(0)));
+    }
+
+    void retired(String version, Predicate<AcceptedEvents.Backfilled> isBilled) {
+        int before = attempts(new Command.Retire(version))
+                .mapToInt(Sent::backfills)
+                .min()
+                .orElse(0);
+        events.backfilled().stream().limit(before).filter(isBilled.negate()).forEach(waiting -> {
+            for (long sizeS : books.settings.windowsS()) {
+                Window window = Window.containing(sizeS, waiting.event().timeS());
+                String owner = ownerOf(window, waiting.event());
+                GuardTerms guard = guardOf(window, owner);
+                Violation.unless(
+                        !owner.equals(version)
+                                && (guard == null || !guard.base().equals(version)),
+                        "%s retired before it had computed %s",
+                        version,
+                        waiting);
+            }
+        });
+    }
+
+    private Stream<Sent> attempts(Command command) {
+        return unanswered.entrySet().stream()
+                .filter(each -> each.getKey().equals(command))
+                .map(Map.Entry::getValue);
+    }
+
+    /**
+     * Checks what one step made of one tenant's events, in a window that nobody has tried to restate.
+     *
+     * @param builds by version, those that the step says it ran
+     * @param isFirst whether the tenant has no earlier backfill there
+     */
+    void billed(Window window, List<Usage> usage, Map<String, String> builds, boolean isFirst, Map<Series, Sum> made) {
+        String owner = ownerOf(window, usage.get(0));
+        GuardTerms guard = guardOf(window, owner);
+        GuardTerms planned = decisions.epochOf(window).guard();
+        Set<String> deployed = decisions.state().config().builds().keySet();
+        boolean mayBeUnguarded = planned != null
+                && planned.candidate().equals(owner)
+                && (guard == null || !deployed.contains(guard.base()));
+        if (!deployed.contains(owner) || mayBeUnguarded) {
+            return; // It may have been computed before that command, or after.
+        }
+        Map<Series, Sum> own = rowsOf(owner, builds, usage);
+        Outcomes right = guard == null
+                ? Outcomes.exactly(own)
+                : guarded(
+                        new Allowed(guard),
+                        rowsOf(guard.base(), builds, usage),
+                        own,
+                        isFirst ? totals(window, usage) : null);
+        // A level that a patch took away stays with an earlier build.
+        boolean keepsLevels = decisions.builds.jobsOf(owner, null).stream()
+                        .map(job -> job.containsKey("gauges"))
+                        .distinct()
+                        .count()
+                == 1;
+        Predicate<Series> checked = series -> keepsLevels || series.aggregate() != Aggregate.LEVEL;
+        Map<Series, Sum> rows = new HashMap<>(made);
+        rows.keySet().removeIf(checked.negate());
+        right.where(checked).objection(rows).ifPresent(wrong -> {
+            throw new Violation("the wrong build billed a backfill of " + window + ": " + wrong);
+        });
+    }
+
+    /** @param totals null if they may have changed while the step read them */
+    private static Outcomes guarded(
+            Allowed allowed, Map<Series, Sum> base, Map<Series, Sum> own, @Nullable Map<Series, Sum> totals) {
+        Predicate<Series> passes = row -> allowed.test(row, base, own)
+                || (totals != null
+                        && allowed.byShare(row)
+                        && allowed.test(row, Expected.sum(totals, base), Expected.sum(totals, own)));
+        Predicate<Series> mayPass = passes.or(row -> totals == null && allowed.byShare(row));
+        Outcomes either = Outcomes.exactly(own).or(Outcomes.exactly(base));
+        return Outcomes.exactly(own)
+                .where(passes)
+                .plus(either.where(mayPass.and(passes.negate())))
+                .plus(Outcomes.exactly(base).where(mayPass.negate()));
+    }
+
+    private @Nullable Map<Series, Sum> totals(Window window, List<Usage> usage) {
+        boolean fixed = books.restoredFrom == null
+                && !ledger.reads().window(window, "").expired()
+                && usage.stream()
+                        .allMatch(
+                                event -> sealedWhenLoggedS.getOrDefault(event, 0L) >= books.settings.sealsAtS(window));
+        return fixed ? books.sealedRows(window) : null;
+    }
+
+    private Map<Series, Sum> rowsOf(String version, Map<String, String> builds, List<Usage> usage) {
+        Violation.unless(builds.containsKey(version), "%s was not asked about %s", version, usage);
+        return Expected.rowsOf(
+                usage, decisions.builds.jobsOf(version, builds.get(version)).get(0));
+    }
+
+    private String ownerOf(Window window, Usage event) {
+        return decisions
+                .epochOf(window)
+                .owner(Partitioner.bucket(event.identity().tenant()));
+    }
+
+    /** Null unless the owner is guarded there, and any waiver came long after the window had sealed. */
+    private @Nullable GuardTerms guardOf(Window window, String owner) {
+        Epoch epoch = decisions.epochOf(window);
+        GuardTerms guard = epoch.guard();
+        boolean mayBeWaived = waivers.stream()
+                .anyMatch(waiver -> waiver.candidate.equals(owner)
+                        && waiver.epoch > epoch.number()
+                        && waiver.sealedS < books.settings.sealsAtS(window));
+        return guard == null || !guard.candidate().equals(owner) || mayBeWaived ? null : guard;
+    }
+}
