@@ -6,7 +6,7 @@
 
 **Cause.** A trial that was replaced left its hold. The desk refused any patch whose build was no longer the version's. A replay runs whichever build the version has.
 
-**Fix.** A replaced trial is treated as a refused one, and only such a patch is refused. A plain patch waits for a replay to end, unless the version is stuck. Then its reply says that the recompute goes on with it.
+**Fix.** A replaced trial is treated as a refused one, and only such a patch is refused. A plain patch waits for a replay to end, unless the version is stuck. Then the replay begins again with the fix, as its reply says, so that no window has a mix of two replays.
 
 **Cost.** A plain patch is refused after 20 s of waiting.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The message and `docs/ramps.md` say that a shadow compares no late events. The guide pipes its loop into one `send`.
 
-**What is left.** With only late traffic, a guarded plan still waits, until one event comes in time. Comparing at the sealing would make every shadow last `lateness`, and stepping with nothing compared would break a promise.
+**Since then,** such a shadow [compares the late events](BK61-late-traffic-stays-in-shadow.md).
 
 **Test.** `PlanTest.noStepIsTakenUntilRowsAreCompared`.

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DifferencesTest {
     /** Small changes make many rows tie, and the largest gap is seldom the largest share. */
@@ -197,6 +198,29 @@ class DifferencesTest {
 
         assertThat(found.differing()).isEqualTo(missing);
         assertThat(found.forbidden()).isEqualTo(forbidden);
+    }
+
+    /** Of 100 users in each window, 95 are regulars, and the candidate misses the 5 who come only once. */
+    @Test
+    @ExpectedToFail(
+            value = "a tolerance bounds a distinct row in each window, and not over a period",
+            withExceptions = AssertionError.class)
+    void aPeriodsDistinctRowIsWithinTheToleranceThatItsWindowsPassed() {
+        RowTable billed = new RowTable();
+        RowTable right = new RowTable();
+        for (int minute = 0; minute < 20; minute++) {
+            RowTable candidate = new RowTable();
+            RowTable base = new RowTable();
+            IntStream.range(0, 95).forEach(user -> addUser(candidate, "acme", "regular " + user));
+            base.addAll(candidate.encode());
+            IntStream.range(5 * minute, 5 * minute + 5).forEach(user -> addUser(base, "acme", "guest " + user));
+            Comparison found =
+                    Differences.between(new Window(60, 60L * minute), tolerant(2), "v1", 0, candidate, base, 1);
+            billed.addAll((found.forbidden() == 0 ? candidate : base).encode());
+            right.addAll(base.encode());
+        }
+
+        assertThat(billed.size()).isCloseTo(right.size(), withinPercentage(5));
     }
 
     private static Epoch tolerant(int clusterVersion) {

@@ -31,9 +31,13 @@ final class Bills {
     private int events;
 
     Bills() {
+        this(4);
+    }
+
+    Bills(long latenessS) {
         world.dwellsOnCorrections = true;
-        simulation =
-                new Simulation(world, Settings.of(List.of(2L, LARGE_S), 4, 4, 1, 2), new Retention(3600, Map.of()), 3);
+        simulation = new Simulation(
+                world, Settings.of(List.of(2L, LARGE_S), latenessS, 4, 1, 2), new Retention(3600, Map.of()), 3);
         run(5);
     }
 

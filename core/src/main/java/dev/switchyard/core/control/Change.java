@@ -43,6 +43,9 @@ public sealed interface Change {
     /** The plan's last step has been watched for long enough. */
     record Finish(long revision) implements Change {}
 
+    /** The plan's shadow has had only late events, and is to compare those too. */
+    record ShadowLateEvents(long revision) implements Change {}
+
     /** The guard's rollback. */
     record Abort(long revision, String reason) implements Change {}
 

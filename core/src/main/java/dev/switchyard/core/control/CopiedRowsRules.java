@@ -35,7 +35,7 @@ final class CopiedRowsRules {
         return holds
                         && rules.isUnfinished(patch.version(), order)
                         && recomputes().runsOwnCode(patch.version())
-                ? patched.with("the recompute that is under way goes on with this build", "version", patch.version())
+                ? patched.with("the recompute that is under way takes this build", "version", patch.version())
                 : patched;
     }
 

@@ -239,6 +239,20 @@ public final class RampRules {
                 epoch.number());
     }
 
+    void shadowLateEvents() {
+        Epoch newest = state.timeline.routing().newest();
+        Epoch epoch = add(
+                newest.owners(),
+                newest.shadows(),
+                Objects.requireNonNull(newest.guard()).withLateShadow());
+        state.note(
+                actor,
+                "ramp_shadow",
+                planned().candidate()
+                        + "'s shadow has had only late events, so its windows are now compared as they seal",
+                epoch.number());
+    }
+
     void finish() {
         Ramp ramp = planned();
         Epoch newest = state.timeline.routing().newest();

@@ -175,7 +175,24 @@ final class RecomputeRules {
                 return true;
             }
         }
+        String build =
+                VersionRules.deployed(state.config, hold.version()).build().id();
+        if (!lostItsModel && hold.replayAfterS() != null && Build.isOlder(hold.build(), build)) {
+            // A fix has come to a stuck replay, whose rows would be of two builds.
+            holdAgain(hold, build, hold.replayAfterS());
+            return true;
+        }
         return false;
+    }
+
+    private void holdAgain(LedgerOrder earlier, String build, @Nullable Long replayAfterS) {
+        long epoch = give(LedgerOrder.hold(
+                earlier.version(), state.timeS(), build, earlier.like(), replayAfterS, earlier.reach()));
+        state.note(
+                actor,
+                "recompute",
+                "%s's recompute with build %s begins again".formatted(earlier.version(), build),
+                epoch);
     }
 
     /** Whether the version or its model has been patched since, so that the one's rows cannot stand for the other's. */
@@ -207,14 +224,7 @@ final class RecomputeRules {
             giveUp(version.name(), "its build never ran");
             return;
         }
-        Long afterS = earlier.replayAfterS() == null ? null : hold.replayAfterS();
-        long epoch = give(LedgerOrder.hold(
-                version.name(), state.timeS(), earlier.build(), earlier.like(), afterS, earlier.reach()));
-        state.note(
-                actor,
-                "recompute",
-                "%s's recompute with build %s begins again".formatted(version.name(), earlier.build()),
-                epoch);
+        holdAgain(earlier, earlier.build(), earlier.replayAfterS() == null ? null : hold.replayAfterS());
     }
 
     private @Nullable LedgerOrder superseded(LedgerOrder hold) {

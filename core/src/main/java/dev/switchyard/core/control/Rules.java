@@ -82,6 +82,8 @@ final class Rules {
             new RampRules(state, "(plan)").step(step);
         } else if (change instanceof Change.Finish finish && finish.revision() == state.config.revision()) {
             new RampRules(state, "(plan)").finish();
+        } else if (change instanceof Change.ShadowLateEvents late && late.revision() == state.config.revision()) {
+            new RampRules(state, "(plan)").shadowLateEvents();
         } else if (change instanceof Change.Abort abort && abort.revision() == state.config.revision()) {
             new RampRules(state, ControlState.GUARD).rollback(abort.reason());
         } else if (change instanceof Change.Repair repair && repair.revision() == state.config.revision()) {

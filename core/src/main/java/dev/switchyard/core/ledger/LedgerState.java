@@ -303,8 +303,9 @@ public final class LedgerState {
         }
         guarding.add(share.window, commit, share.rows);
         boolean onTrial = !commit.lane().shadow() || commit.lane().role() == Lane.Role.SHADOW;
-        if (onTrial && commit.fromS() < settings.closesAtS(share.window)) {
-            shadows.add(share.window, progress.routing().at(share.window.startS()), commit.lane(), share.rows);
+        Epoch epoch = progress.routing().at(share.window.startS());
+        if (onTrial && commit.fromS() < epoch.shadowUntilS(share.window, settings)) {
+            shadows.add(share.window, epoch, commit.lane(), share.rows);
         }
     }
 

@@ -117,7 +117,7 @@ final class Shadows {
                 && finished.stream().noneMatch(each -> each.lane.equals(lane) && !each.result.isDone());
     }
 
-    /** Takes an owner's or a shadow's rows from before a window's close. */
+    /** Takes an owner's or a shadow's rows from before {@link Epoch#shadowUntilS}. */
     void add(Window window, Epoch epoch, Lane from, Share rows) {
         for (Pending each : pending) {
             if (each.window.equals(window) && (!from.shadow() || each.lane.equals(from))) {
@@ -147,8 +147,9 @@ final class Shadows {
     void settle(long timeS, Routing routing, Predicate<Window> isFinal, ToLongFunction<Lane> lowestCursorS) {
         for (Iterator<Pending> open = pending.iterator(); open.hasNext(); ) {
             Pending each = open.next();
+            long untilS = routing.at(each.window.startS()).shadowUntilS(each.window, settings);
             boolean ended = isRoot
-                    ? join(each) || timeS > givesUpAtS(each.window) + LEAST_PATIENCE_S
+                    ? join(each) || timeS > givesUpAtS(untilS) + LEAST_PATIENCE_S
                     : compare(each, timeS, routing, isFinal.test(each.window), lowestCursorS);
             if (ended) {
                 each.discard();
@@ -159,17 +160,21 @@ final class Shadows {
 
     /** Returns whether the comparison has ended. */
     private boolean compare(
-            Pending each, long timeS, Routing routing, boolean ownersDone, ToLongFunction<Lane> lowestCursorS) {
-        long closesAtS = settings.closesAtS(each.window);
+            Pending each, long timeS, Routing routing, boolean isFinal, ToLongFunction<Lane> lowestCursorS) {
         Epoch epoch = routing.at(each.window.startS());
+        long untilS = epoch.shadowUntilS(each.window, settings);
+        boolean ownersDone = isFinal
+                && (untilS == settings.closesAtS(each.window)
+                        || epoch.owners().keySet().stream()
+                                .allMatch(owner -> lowestCursorS.applyAsLong(Lane.owner(owner)) >= untilS));
         String version = each.lane.version();
-        if (ownersDone && lowestCursorS.applyAsLong(each.lane) >= closesAtS) {
-            finish(each.lane, result(each, epoch, closesAtS));
+        if (ownersDone && lowestCursorS.applyAsLong(each.lane) >= untilS) {
+            finish(each.lane, result(each, epoch, untilS));
             return true;
         }
-        boolean givesUp = timeS > givesUpAtS(each.window);
+        boolean givesUp = timeS > givesUpAtS(untilS);
         if (givesUp && ownersDone) { // Otherwise the delay says nothing about the shadow.
-            finish(new Comparison(each.window, epoch.number(), version, false, closesAtS, 0, 0, 0, 0, List.of()));
+            finish(new Comparison(each.window, epoch.number(), version, false, untilS, 0, 0, 0, 0, List.of()));
         }
         return givesUp;
     }
@@ -190,8 +195,8 @@ final class Shadows {
         return each.balance.allRows > 2L * Differences.MOST_ROWS_AT_ONCE ? space.later(work) : Later.done(work.get());
     }
 
-    private long givesUpAtS(Window window) {
-        return settings.closesAtS(window) + Math.max(LEAST_PATIENCE_S, settings.smallestS());
+    private long givesUpAtS(long untilS) {
+        return untilS + Math.max(LEAST_PATIENCE_S, settings.smallestS());
     }
 
     /** Only shards judge a shadow too slow. If one of them says nothing, neither does the root. */

@@ -5,6 +5,7 @@ import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Widths;
+import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -90,6 +91,11 @@ public record Epoch(
             case GUARD_REPLAY ->
                 guard != null && guard.base().equals(lane.version()) ? guardedBuckets() : BucketSet.NONE;
         };
+    }
+
+    /** The tick as of which a shadow computes and compares one of its windows. */
+    public long shadowUntilS(Window window, Settings settings) {
+        return guard != null && guard.lateShadow() ? settings.sealsAtS(window) : settings.closesAtS(window);
     }
 
     public BucketSet guardedBuckets() {

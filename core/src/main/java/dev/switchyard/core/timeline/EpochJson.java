@@ -103,6 +103,7 @@ public final class EpochJson {
         Map<String, Bounds> bounds = new HashMap<>();
         boolean ofBase = false;
         boolean byMember = false;
+        boolean lateShadow = false;
         while (in.nextToken() == JsonToken.FIELD_NAME) {
             in.nextToken();
             switch (in.currentName()) {
@@ -112,6 +113,7 @@ public final class EpochJson {
                 case "tolerance_percent" -> tolerancePercent = in.getDoubleValue();
                 case "of_base" -> ofBase = in.getBooleanValue();
                 case "by_member" -> byMember = in.getBooleanValue();
+                case "late_shadow" -> lateShadow = in.getBooleanValue();
                 case "bounds" -> {
                     while (in.nextToken() == JsonToken.FIELD_NAME) {
                         bounds.put(in.currentName(), Bounds.parse(in.nextTextValue()));
@@ -133,7 +135,8 @@ public final class EpochJson {
                 List.copyOf(expectDiff),
                 Map.copyOf(bounds),
                 ofBase,
-                byMember);
+                byMember,
+                lateShadow);
     }
 
     private static Map<String, BucketSet> readBuckets(JsonParser in) throws IOException {

@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * @param bounds of the meters that may differ only so far. A repair replaces their rows, as it does those of any guarded meter.
  * @param ofBase whether the tolerance is a share of the base's number. Up to release 0.3 it was of the larger side.
  * @param byMember whether a distinct row differs by the members that either side lacks. Up to release 0.4 only their numbers counted.
+ * @param lateShadow whether its plan's shadow is compared as each window seals, and not at its close
  */
 public record GuardTerms(
         long number,
@@ -24,7 +25,8 @@ public record GuardTerms(
         List<String> expectDiff,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Bounds> bounds,
         boolean ofBase,
-        boolean byMember) {
+        boolean byMember,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lateShadow) {
     public GuardTerms {
         bounds = Objects.requireNonNullElse(bounds, Map.of());
     }
@@ -33,8 +35,25 @@ public record GuardTerms(
         this(number, candidate, base, tolerancePercent, expectDiff, Map.of(), true, true);
     }
 
+    public GuardTerms(
+            long number,
+            String candidate,
+            String base,
+            double tolerancePercent,
+            List<String> expectDiff,
+            Map<String, Bounds> bounds,
+            boolean ofBase,
+            boolean byMember) {
+        this(number, candidate, base, tolerancePercent, expectDiff, bounds, ofBase, byMember, false);
+    }
+
     public GuardTerms withNumber(long other) {
-        return new GuardTerms(other, candidate, base, tolerancePercent, expectDiff, bounds, ofBase, byMember);
+        return new GuardTerms(
+                other, candidate, base, tolerancePercent, expectDiff, bounds, ofBase, byMember, lateShadow);
+    }
+
+    public GuardTerms withLateShadow() {
+        return new GuardTerms(number, candidate, base, tolerancePercent, expectDiff, bounds, ofBase, byMember, true);
     }
 
     public Lane baseLane() {

@@ -226,7 +226,9 @@ public record Routing(List<Epoch> epochs) {
                     if (last.startS() >= epoch.effectiveFromS()) {
                         untilS = Math.max(
                                 untilS,
-                                lane.role() == Lane.Role.SHADOW ? settings.closesAtS(last) : settings.sealsAtS(last));
+                                lane.role() == Lane.Role.SHADOW
+                                        ? epoch.shadowUntilS(last, settings)
+                                        : settings.sealsAtS(last));
                     }
                 }
             }

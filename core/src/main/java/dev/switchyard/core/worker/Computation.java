@@ -175,8 +175,9 @@ public final class Computation implements LogReader.Listener {
         if (audit != null) {
             return audit.holds(window) ? audit.buckets() : BucketSet.NONE;
         }
-        if (task.lane().role() == Lane.Role.SHADOW && reader.timeS() >= settings.closesAtS(window)) {
-            return BucketSet.NONE; // Shadows are compared as of the close.
+        if (task.lane().role() == Lane.Role.SHADOW
+                && reader.timeS() >= reader.routing().at(window.startS()).shadowUntilS(window, settings)) {
+            return BucketSet.NONE;
         }
         BucketSet share = reader.routing().share(task.lane(), window.startS(), settings);
         return task.buckets().equals(BucketSet.ALL) ? share : share.intersection(task.buckets());

@@ -64,8 +64,8 @@ final class ComputationPart {
         MeterSink meters = new MeterSink(event, usual.tally, allowance);
         for (int found = event.nextStretch(); found > 0; found = event.nextStretch()) {
             chosen.choose(event, part, parts, found, usual);
-            // Each part may make the same rows, and a job must not be refused for having been cut up.
-            allowance.earn(chosen.count() * parts);
+            // A job must not be refused because a ramp, a restatement or its threads have cut the log's events up.
+            allowance.earn(found);
             if (job instanceof StockJob stock && stock.addsAsSent()) {
                 chosen.addAsSent(event);
             } else {

@@ -38,9 +38,13 @@ final class JobRun {
     }
 
     JobRun(Job job, long sizeS, long graceS) {
+        this(job, sizeS, graceS, TASK);
+    }
+
+    JobRun(Job job, long sizeS, long graceS, Task task) {
         numbersOnly = job instanceof StockJob stock && stock.addsAsSent();
         settings = new Settings(List.of(sizeS), 900, 0, graceS, 1, 1, 20);
-        computation = new Computation(settings, TASK, Checkpoint.START, job, BUILD, 300, commits::add);
+        computation = new Computation(settings, task, Checkpoint.START, job, BUILD, 300, commits::add);
         computation.apply(0, new PartitionEntry.Barrier(0).encode());
         second(List.of());
     }

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.RandomEvents.Sample;
+import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.rows.Row;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.job.Event;
 import dev.switchyard.job.Job;
 import dev.switchyard.job.LevelSource;
@@ -14,6 +17,7 @@ import dev.switchyard.job.Meters;
 import dev.switchyard.job.testing.JobTester;
 import dev.switchyard.job.testing.TestEvent;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Partitioner;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Collections;
@@ -240,6 +244,23 @@ class MetersTest {
         List<Sample> events = Collections.nCopies(300, withX("1"));
         run.second(events).flush().second(events);
         assertThatThrownBy(() -> run.second(events)).hasMessageContaining("may make 500000 and 20 more for each event");
+    }
+
+    @Test
+    void theEventsOfALogEarnRowsThoughAnotherVersionComputesThem() {
+        Sample own = withX("1");
+        Sample other = new Sample("other", "m", "s", "1", own.timeNanos(), BigDecimal.ONE, "");
+        BucketSet buckets = BucketSet.of(IntStream.of(Partitioner.bucket(own.tenant())));
+        int[] made = {0};
+        JobRun run = new JobRun(
+                (event, meters) -> IntStream.range(0, 1000).forEach(i -> meters.add("m" + made[0]++, 1)),
+                60,
+                2,
+                new Task(Lane.owner("v1"), 0, 0, 0, null, EventRange.ALL, buckets));
+
+        run.second(Collections.nCopies(1000, other)).second(Collections.nCopies(520, own));
+
+        assertThat(made[0]).isEqualTo(520_000);
     }
 
     /** The tester holds a job to a jar's rule of setting its level for every event, which a call with no key meets. */

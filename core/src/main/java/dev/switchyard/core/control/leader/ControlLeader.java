@@ -481,7 +481,7 @@ public final class ControlLeader {
         Recomputes known = new Recomputes(state.timeline, state.settings);
         return known.runsOwnCode(version)
                 && (recentLedger() == null ? known.hold(version) != null : isRecomputing(version))
-                && stuck(version).findAny().isEmpty();
+                && stuck(version).allMatch(WorkerReport.Stuck::inBackfill);
     }
 
     private Stream<WorkerReport.Stuck> stuck(String version) {

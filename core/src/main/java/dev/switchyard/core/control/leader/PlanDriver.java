@@ -11,8 +11,11 @@ import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -68,6 +71,9 @@ final class PlanDriver {
             return Optional.empty();
         }
         List<Comparison> trials = trials(ramp, plan, ledger);
+        if (ramp.phase() == Status.Phase.SHADOW && missesLateEvents(trials, ledger)) {
+            return Optional.of(new Change.ShadowLateEvents(revision));
+        }
         String suspicion = guard.suspicion();
         waiting = suspicion != null ? "a worker of " + ramp.candidate() + " " + suspicion : laggard(ledger);
         if (waiting != null || !due(ramp, plan, trials)) {
@@ -119,7 +125,7 @@ final class PlanDriver {
                     .count();
             if (telling == 0 && !plan.command().allowDiff()) {
                 waiting =
-                        "no rows are compared yet; the first step needs a shadow window with events, and a shadow compares no late events";
+                        "no rows are compared yet; the first step needs a shadow window with events, and if it has only late events, it waits for one to seal";
             } else if (telling < Plan.TRIAL_WINDOWS && trials.size() < QUIET_WINDOWS) {
                 waiting = "%d of %d shadow windows with events are compared".formatted(telling, Plan.TRIAL_WINDOWS);
             }
@@ -130,6 +136,18 @@ final class PlanDriver {
             return state.timeS() > plan.dueS();
         }
         return state.settings.nextBoundaryS(state.timeS()) >= plan.dueS();
+    }
+
+    /** Whether the shadow has long compared nothing, though some of its windows have had events since their close. */
+    private boolean missesLateEvents(List<Comparison> trials, LedgerSummary ledger) {
+        Epoch newest = state.timeline.routing().newest();
+        List<Window> compared = trials.stream().map(Comparison::window).toList();
+        return newest.clusterVersion() >= ClusterVersion.SECOND
+                && newest.guard() != null
+                && !newest.guard().lateShadow()
+                && trials.size() >= QUIET_WINDOWS
+                && trials.stream().allMatch(trial -> trial.rows() == 0)
+                && ledger.recent().stream().anyMatch(each -> each.version() > 1 && compared.contains(each.window()));
     }
 
     private static List<Comparison> trials(Ramp ramp, Plan plan, LedgerSummary ledger) {

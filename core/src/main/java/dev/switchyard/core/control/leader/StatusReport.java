@@ -261,7 +261,7 @@ public record StatusReport(
                 paused,
                 ramp.step().percent(),
                 steps,
-                ramp.livePlan() == null ? null : waiting,
+                ramp.livePlan() == null && ramp.next() == null ? null : waiting,
                 ramp.reason());
     }
 

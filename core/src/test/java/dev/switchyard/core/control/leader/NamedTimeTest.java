@@ -108,6 +108,7 @@ class NamedTimeTest {
         runPast(at);
         assertThat(bucketsAt(at)).isZero();
 
+        assertThat(rig.ramp().waiting()).contains("patch v2 first");
         rig.done(new Command.Patch("v2", null, Map.of("scale", "2"), null));
         rig.run(2);
 

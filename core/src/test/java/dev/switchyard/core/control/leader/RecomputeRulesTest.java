@@ -168,10 +168,15 @@ class RecomputeRulesTest {
         failTrialsOn("");
         List<Outcome> first = beginALongRecompute();
 
-        assertThat(rig.done(patch("3", false)).message()).contains("goes on with this build");
+        assertThat(rig.done(patch("3", false)).message()).contains("takes this build");
         rig.runUntil(() -> !first.isEmpty());
 
         assertThat(first).allMatch(Outcome::succeeded);
+        rig.frozenAtS.clear();
+        rig.runUntil(() -> known().hold("v1") == null);
+        assertThat(known().lastOrder("v1").build())
+                .as("one build for all of the replay")
+                .isEqualTo(rig.state.config().builds().get("v1").id());
     }
 
     @Test
