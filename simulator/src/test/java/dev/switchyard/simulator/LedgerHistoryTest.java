@@ -156,6 +156,9 @@ class LedgerHistoryTest {
                 settings, GroupId.LEDGER, false, sealed, new RowSpace(noting, Runnable::run), alarm -> {});
         restarted.read(frames.iterator()::next);
 
+        // A root reports the group that is fullest for its limit, and must report itself in both cases.
+        restarted.limitMemory(0);
+
         assertThat(files.count()).isEqualTo(named.size());
         assertThat(tight.reads().summary().memory().bytes())
                 .isLessThanOrEqualTo(restarted.reads().summary().memory().bytes());
