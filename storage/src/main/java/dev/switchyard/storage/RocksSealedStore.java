@@ -165,6 +165,9 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
                 Files.createLink(data.resolve(name), file);
             } else {
                 Files.copy(file, data.resolve(name)); // Only table files are never written again.
+                if (name.startsWith(RocksManifest.PREFIX)) {
+                    RocksManifest.check(data.resolve(name));
+                }
             }
         }
     }
@@ -175,12 +178,15 @@ public final class RocksSealedStore implements SealedStore, AutoCloseable {
     }
 
     /**
-     * Reads a snapshot's file from end to end, if it is a table, and throws if it is damaged.
+     * Reads a snapshot's file from end to end, if it is a table or the list of them, and throws if it is damaged.
      *
      * @param folder the store's, in case none has been opened yet
      */
     public static void check(Path file, Path folder) throws IOException {
-        if (checksOnRead(file.getFileName().toString())) {
+        String name = file.getFileName().toString();
+        if (name.startsWith(SNAPSHOT_PREFIX + RocksManifest.PREFIX)) {
+            RocksManifest.check(file);
+        } else if (checksOnRead(name)) {
             if (RocksDB.rocksdbVersion() == null) {
                 loadLibrary(Files.createDirectories(folder));
             }

@@ -2,6 +2,7 @@ package dev.switchyard.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.rows.Row;
@@ -20,9 +21,12 @@ import dev.switchyard.protocol.WindowRun;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -203,6 +207,58 @@ class RocksSealedStoreTest {
         Files.write(table, bytes);
 
         assertThatThrownBy(() -> RocksSealedStore.check(table, root)).isInstanceOf(DamageException.class);
+    }
+
+    @Test
+    void everyFlippedBitOfTheListOfTablesFailsItsCheck() throws IOException {
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        try (RocksSealedStore store = filled()) {
+            store.snapshotTo(snapshot);
+        }
+        Path manifest = manifestOf(snapshot);
+        byte[] sound = Files.readAllBytes(manifest);
+        for (int bit = 0; bit < sound.length * 8; bit++) {
+            byte[] damaged = sound.clone();
+            damaged[bit / 8] ^= (byte) (1 << (bit % 8));
+            Files.write(manifest, damaged, StandardOpenOption.WRITE);
+            assertThatThrownBy(() -> RocksSealedStore.check(manifest, root)).isInstanceOf(DamageException.class);
+        }
+    }
+
+    @Test
+    void aListOfTablesThatBreaksOffIsNotOpenedAsAShorterHistory() throws IOException {
+        Path snapshot = Files.createDirectory(root.resolve("snapshot"));
+        try (RocksSealedStore store = filled()) {
+            store.snapshotTo(snapshot);
+        }
+        byte[] sound = Files.readAllBytes(manifestOf(snapshot));
+        Files.write(manifestOf(snapshot), Arrays.copyOf(sound, sound.length - 1));
+
+        assertThatThrownBy(() ->
+                        RocksSealedStore.open(root.resolve("live"), snapshot).close())
+                .isInstanceOf(DamageException.class);
+    }
+
+    @Test
+    void aSoundListOfTablesPassesAsItGrowsOverSeveralBlocks() throws IOException {
+        Random random = new Random(1);
+        try (RocksSealedStore store = filled()) {
+            Path manifest;
+            do {
+                byte[] key = new byte[random.nextInt(8_000)];
+                random.nextBytes(key);
+                store.adjustments().put(key, Bytes.utf8("a table's first key is in the list"));
+                Path snapshot = Files.createTempDirectory(root, "snapshot");
+                store.snapshotTo(snapshot);
+                manifest = manifestOf(snapshot);
+                Path checked = manifest;
+                assertThatCode(() -> RocksSealedStore.check(checked, root)).doesNotThrowAnyException();
+            } while (Files.size(manifest) < 100_000);
+        }
+    }
+
+    private static Path manifestOf(Path snapshot) throws IOException {
+        return Folders.list(snapshot, "sealed-MANIFEST-").get(0);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.switchyard.raft.host;
 
+import dev.switchyard.protocol.SnapshotDamageException;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.store.ReplicaFolder;
 import dev.switchyard.raft.store.Snapshots;
@@ -42,6 +43,9 @@ final class Restorer {
             return restoreUnlessDamaged();
         } catch (IOException e) {
             LOG.warn("Checking the snapshot of {}: {}", folder.group(), e.toString());
+            if (e instanceof SnapshotDamageException damage) {
+                snapshots.condemn(damage.fileName());
+            }
             snapshots.load();
             return restoreUnlessDamaged();
         }

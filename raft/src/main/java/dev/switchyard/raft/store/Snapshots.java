@@ -123,11 +123,16 @@ public final class Snapshots {
                 && manifest.files().stream().anyMatch(part -> part.name().equals(name))) {
             Flaw suspected = new Flaw(manifest.last().index(), name);
             if (suspected.equals(blamed)) {
-                condemned = suspected;
-                flaw = suspected;
+                condemn(name);
             }
             blamed = suspected;
         }
+    }
+
+    /** That file of the latest snapshot counts as damaged, whatever its checksums say. */
+    public synchronized void condemn(String name) {
+        condemned = new Flaw(last().index(), name);
+        flaw = condemned;
     }
 
     /** Throws unless a file passes the checksums that it carries itself. */

@@ -104,6 +104,20 @@ class DamageTest {
     }
 
     @Test
+    void aSnapshotThatPassesItsChecksumsButNotItsMachineComesFromAPeer() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            String damaged = hosts.followers().get(0);
+            hosts.hindrances(damaged).bulkByte = 1;
+            fill(hosts);
+            hosts.stop(damaged);
+            hosts.hindrances(damaged).needsSoundBulk = true;
+            hosts.start(damaged);
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+        }
+    }
+
+    @Test
     void tornWritesOnAllThreeLoseNothingAcknowledged() throws IOException {
         try (Hosts hosts = new Hosts(root).found()) {
             hosts.append(10, 1_000);

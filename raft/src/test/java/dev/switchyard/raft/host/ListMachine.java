@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.DamageException;
+import dev.switchyard.protocol.SnapshotDamageException;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.Salvageable;
 import java.io.IOException;
@@ -48,6 +49,7 @@ final class ListMachine implements Salvageable {
         volatile boolean checksBulk;
 
         volatile byte bulkByte;
+        volatile boolean needsSoundBulk;
         volatile boolean bearsDamage;
         volatile boolean remakesBulk;
         volatile boolean salvages;
@@ -136,6 +138,9 @@ final class ListMachine implements Salvageable {
     @Override
     public synchronized void restore(Path snapshot, long index) throws IOException {
         hindrances.onRestore.run();
+        if (hindrances.needsSoundBulk && snapshot != null && Files.readAllBytes(snapshot.resolve("bulk"))[0] != 0) {
+            throw new SnapshotDamageException(snapshot.resolve("bulk"), "does not fit");
+        }
         restored = snapshot == null ? List.of() : Files.readAllLines(snapshot.resolve(FILE));
     }
 

@@ -9,6 +9,7 @@ import dev.switchyard.core.refusal.ListEnd;
 import dev.switchyard.core.refusal.RefusalList;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.DamageException;
+import dev.switchyard.protocol.SnapshotDamageException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -67,6 +68,7 @@ public final class RefusalFiles implements AutoCloseable {
         long keptFrom = opened.readKeptFrom();
         long start = Math.max(keptFrom, snapshotEnd.bytes());
         if (snapshot != null) {
+            requireWhole(snapshot, list, snapshotEnd);
             // A file's name can change as it becomes the oldest.
             Map<Long, ListFile> ownByStart = new HashMap<>();
             ListFile.allIn(folder, list).forEach(own -> ownByStart.put(own.start(), own));
@@ -94,6 +96,18 @@ public final class RefusalFiles implements AutoCloseable {
     public static void check(Path file) throws IOException {
         if (ListFile.soundBytes(file) != Files.size(file)) {
             throw new DamageException(file + " fails a checksum");
+        }
+    }
+
+    /** A file that was cut between two records passes its checksums. */
+    private static void requireWhole(Path snapshot, RefusalList list, ListEnd end) throws IOException {
+        List<ListFile> files = ListFile.allIn(snapshot, list);
+        for (int i = 0; i < files.size(); i++) {
+            ListFile file = files.get(i);
+            long next = i + 1 < files.size() ? files.get(i + 1).start() : end.bytes();
+            if (file.start() + Files.size(file.in(snapshot)) != next) {
+                throw new SnapshotDamageException(file.in(snapshot), "has the wrong length");
+            }
         }
     }
 
@@ -234,6 +248,7 @@ public final class RefusalFiles implements AutoCloseable {
             if (held.isEmpty() && then.bytes() > 0) {
                 Files.createFile(ListFile.at(list, then).in(snapshot));
             }
+            requireWhole(snapshot, list, then);
             checkedThrough = then.bytes();
         }
     }
@@ -245,7 +260,7 @@ public final class RefusalFiles implements AutoCloseable {
             Files.deleteIfExists(lastPart());
             try (InputStream in = Files.newInputStream(file.in(folder))) {
                 if (Files.size(Files.write(lastPart(), in.readNBytes(length))) < length) {
-                    throw new IOException(file.in(folder) + " has lost its end");
+                    throw new DamageException(file.in(folder) + " has lost its end");
                 }
             }
             copiedThrough = file.start() + length;

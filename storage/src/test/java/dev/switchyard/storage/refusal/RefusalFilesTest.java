@@ -10,6 +10,7 @@ import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.MalformedException;
+import dev.switchyard.protocol.SnapshotDamageException;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.storage.Folders;
 import java.io.IOException;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** It plays a replica: a log of runs, a snapshot at some earlier place, and starts that replay from what the files cover. */
@@ -117,6 +119,39 @@ class RefusalFilesTest {
             assertThatThrownBy(() -> reader.at(0)).isInstanceOf(MalformedException.class);
         }
         assertThatThrownBy(() -> takeSnapshot(1)).isInstanceOf(DamageException.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 3", "1, 2", "1, 3", "2, 3"})
+    void anEmptiedFileEntersNoSnapshotAndComesBackFromTheLog(int file, int runs) throws IOException {
+        appendThreeFiles();
+        Files.write(ListFile.at(LATE, ends.get(file)).in(own()), new byte[0]);
+
+        assertThatThrownBy(() -> takeSnapshot(runs)).isInstanceOf(DamageException.class);
+
+        restart(new Random(1));
+        takeSnapshot(runs);
+        assertThat(checkedDrops()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aStartNamesTheFileThatItsSnapshotHoldsOnlyInPart(int file) throws IOException {
+        appendThreeFiles();
+        takeSnapshot(3);
+        Path emptied = Files.write(ListFile.at(LATE, ends.get(file)).in(snapshot), new byte[0]);
+
+        assertThatThrownBy(() -> restart(new Random(1)))
+                .isInstanceOfSatisfying(
+                        SnapshotDamageException.class,
+                        damage -> assertThat(emptied).hasFileName(damage.fileName()));
+    }
+
+    /** Two are full. */
+    private void appendThreeFiles() throws IOException {
+        append(45);
+        append(45);
+        append(1);
     }
 
     /** A refusal's time is its number. */
