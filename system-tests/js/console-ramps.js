@@ -108,6 +108,12 @@ test("a tenant's day and month are added up, and its windows are charted", async
   assert.ok(await page.locator("#periods").isHidden(), "one tenant's usage stands under another's name");
 });
 
+test("a period from a lost cluster's backup says what it may lack", () =>
+  withReply("/v1/usage", (usage) => ({ ...usage, lacks_corrections_after: "2027-01-04T10:00:00Z" }), async () => {
+    await lookUp("restored");
+    await sees("#period-totals", "lacks any correction");
+  }));
+
 test("a tenant that has gone quiet does not look like a typo", async () => {
   await lookUp("queit");
   await sees("#usage", "has usage under this name");
