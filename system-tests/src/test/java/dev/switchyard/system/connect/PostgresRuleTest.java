@@ -8,6 +8,7 @@ import dev.switchyard.protocol.Json;
 import dev.switchyard.system.Cli;
 import dev.switchyard.system.TestCluster;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -23,6 +24,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -61,6 +63,7 @@ class PostgresRuleTest {
     private Process sink;
 
     @Test
+    @Timeout(value = 15, unit = TimeUnit.MINUTES)
     void throughKillsFailoversOtherChoicesExpiryAndARestore(@TempDir Path folder) throws Exception {
         Path backup = folder.resolve("backup");
         ScheduledExecutorService reader = Executors.newSingleThreadScheduledExecutor();
@@ -76,8 +79,7 @@ class PostgresRuleTest {
                     take(step);
                 }
                 follow("2s,4s");
-                copy.expireSmall(start.plusSeconds(2));
-                restate();
+                expireBetweenRestatements();
                 old.done("backup", backup);
                 copy.send("calls", start.plusSeconds(LAST.afterS), 7777);
                 awaitCopied();
@@ -115,7 +117,7 @@ class PostgresRuleTest {
     private void take(Step step) throws Exception {
         switch (step) {
             case BACKFILL -> backfill();
-            case RESTATE -> restate();
+            case RESTATE -> restate(4L * random.nextInt(3), "v" + (1 + random.nextInt(2)));
             case CHOOSE_WINDOWS -> {
                 follow(CHOICES.get(random.nextInt(CHOICES.size())));
                 backfill();
@@ -139,17 +141,29 @@ class PostgresRuleTest {
         }
     }
 
-    private void restate() {
-        Instant from = start.plusSeconds(4L * random.nextInt(3));
+    /** Once a window has expired, {@code export} refuses its period. So it first gives each answer that is right afterwards. */
+    private void expireBetweenRestatements() {
+        restate(4, "v1");
+        restate(4, "v2");
+        awaitCopied();
+        copy.expireSmall(start.plusSeconds(2));
+        restate(4, "v1");
+        awaitCopied();
+        restate(0, "v2");
+        awaitCopied();
+        assertThat(copy.invoice(start.plusSeconds(2), 6)).contains("cannot be trusted");
+    }
+
+    private void restate(long afterS, String version) {
         copy.cluster()
                 .done(
                         "restate",
                         "--from",
-                        from,
+                        start.plusSeconds(afterS),
                         "--to",
                         start.plusSeconds(WHOLE.seconds),
                         "--with",
-                        "v" + (1 + random.nextInt(2)));
+                        version);
         export();
     }
 
@@ -215,7 +229,10 @@ class PostgresRuleTest {
                 .lines()
                 .map(line -> Json.decode(Bytes.utf8(line), JsonNode.class))
                 .map(row -> row.get("meter").asText() + " "
-                        + row.get(row.has("value") ? "value" : "sum").asText())
+                        + new BigDecimal(row.get(row.has("value") ? "value" : "sum")
+                                        .asText())
+                                .stripTrailingZeros()
+                                .toPlainString())
                 .sorted()
                 .collect(Collectors.joining(", "));
     }

@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -62,8 +64,12 @@ class SinkAfterLossTest {
             Copy copy = copy(fresh).withMeters();
             fresh.done("restore", backup);
             copy.awaitSealedBefore(copy.nextLarge());
-            copy.sink().exits(0);
+            Set<String> meanwhile = ConcurrentHashMap.newKeySet();
+            copy.sinkInSteps(CHILDREN, postgres.url(), path -> meanwhile.add(copy.inView(4, start.plusSeconds(8), 4)));
 
+            assertThat(meanwhile)
+                    .allMatch(each -> each.isEmpty() || each.contains("cannot be trusted"))
+                    .anyMatch(each -> each.contains("has taken the schema"));
             assertThat(postgres.sql("SELECT trim_scale(value) FROM acme.known_totals"
                             + " WHERE window_s = 4 AND tenant = 'later' AND window_start = '" + lost + "'"))
                     .containsExactly("20");
