@@ -99,13 +99,17 @@ final class LevelCopier implements AutoCloseable {
         firstS = firstKept == null ? Long.MIN_VALUE : firstKept.getEpochSecond();
         sinceS = Math.max(firstS, new LevelHistory(history, cluster.settings()).sinceS());
         incomplete = new SealedWindows(history, cluster.settings()).incomplete(sizeS);
+        // A recompute can still give levels to these, and makes no adjustment.
+        long unsealedS = new SealedWindows(history, cluster.settings())
+                .sealedBeforeS(cluster.settings().largestS(), history.eras().size());
         schema.requireOwned();
         // With no correction, so that the first one finds the backfills from before the first window.
         sql.update(
                 "INSERT INTO level_feed VALUES (?, ?, ?, 0, 0) ON CONFLICT DO NOTHING",
                 sizeS,
                 source(cluster),
-                Instant.ofEpochSecond(sinceS));
+                Instant.ofEpochSecond(Math.min(
+                        sinceS, Math.max(unsealedS, new Inheritance(history, cluster.settings()).firstStartS(sizeS)))));
         sql.update("""
                 UPDATE sizes SET whole_before = until FROM level_feed
                 WHERE sizes.window_s = level_feed.window_s AND sizes.window_s = ? AND whole_before > until""", sizeS);
@@ -208,12 +212,14 @@ final class LevelCopier implements AutoCloseable {
     void extend(Map<Long, Instant> keptFrom) {
         Instant pruned = keptFrom.get(sizeS);
         if (pruned != null) {
-            long prunedS = Math.min(untilS, pruned.getEpochSecond());
-            for (long fromS = Math.max(firstS, firstStoredS());
-                    fromS < prunedS && isCorrected();
-                    fromS = stepS(fromS)) {
-                extend(fromS, Math.min(prunedS, stepS(fromS)));
-            }
+            copyAgain(firstStoredS(), pruned.getEpochSecond());
+        }
+        boolean firstPass = !sql.query(
+                        "SELECT 1 FROM sizes WHERE window_s = ? AND isfinite(whole_before) IS NOT TRUE", sizeS)
+                .isEmpty();
+        sql.commit();
+        if (firstPass) { // A sink of release 0.5 began there, and missed what a recompute gave to earlier windows.
+            copyAgain(Math.max(sinceS, earliestS()), firstDefinedS());
         }
         Era own = cluster.history().newest();
         long delayS =
@@ -227,6 +233,23 @@ final class LevelCopier implements AutoCloseable {
                 break;
             }
         }
+    }
+
+    private void copyAgain(long fromS, long toS) {
+        long endS = Math.min(untilS, toS);
+        for (long atS = Math.max(firstS, fromS); atS < endS && isCorrected(); atS = stepS(atS)) {
+            extend(atS, Math.min(endS, stepS(atS)));
+        }
+    }
+
+    /** The start of the large window in which a build first defined a level. */
+    private long firstDefinedS() {
+        return cluster.history().eras().stream()
+                .flatMap(era -> era.routing().levels().stream())
+                .mapToLong(levels -> Window.containing(cluster.settings().largestS(), levels.fromS())
+                        .startS())
+                .min()
+                .orElse(sinceS);
     }
 
     /** Where one request from there ends. */

@@ -115,6 +115,19 @@ class PeriodTotalsTest {
     }
 
     @Test
+    void aChangeOfWindowTakesNoOldBackfillOfALevelForANewOne() throws IOException {
+        Copy copy = copy("longer");
+        Instant start = sealed(copy, "calls", 1);
+        copy.send("vcpus", start, 8);
+        copy.sink("--window", "2s=90d,4s").exits(0);
+        copy.expireSmall(start);
+
+        copy.sink("--window", "2s=400d,4s").exits(0);
+
+        assertThat(copy.invoice(start, 2)).isEqualTo("calls 1, vcpus 16");
+    }
+
+    @Test
     void aBackfilledLatestValueIsNeverBlank() throws IOException {
         Copy copy = copy("latest");
         Instant start = sealed(copy, "seats", 50);

@@ -2,6 +2,7 @@ package dev.switchyard.system.connect;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.protocol.Settings;
 import dev.switchyard.system.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -75,6 +76,53 @@ class SinkCorrectionsTest {
             });
 
             assertThat(copy.invoice("other", start, 4)).isEqualTo("calls 5");
+        }
+    }
+
+    @Test
+    void aSizeThatWasLeftOutDuringARestatementIsMissedOnceItIsBack() throws Exception {
+        try (Postgres postgres = new Postgres(CHILDREN);
+                TestCluster cluster = TestCluster.of(3, Copy.SETTINGS).start()) {
+            Copy copy = new Copy(cluster, postgres, "acme");
+            cluster.done("deploy", "v2", "--set", "scale=10");
+            Instant start = sealed(copy);
+            copy.sink().exits(0);
+            copy.expireSmall(start);
+            cluster.done("restate", "--from", start, "--to", start.plusSeconds(4), "--with", "v2");
+
+            copy.sink("--window", "4s").exits(0);
+            copy.sink("--window", "2s,4s").exits(0);
+
+            assertThat(copy.invoice(start, 2)).contains("as unrestated");
+        }
+    }
+
+    @Test
+    void levelsThatARecomputeGivesToEarlierWindowsAreCopied() throws Exception {
+        Settings patient = Settings.of(Copy.SETTINGS.windowsS(), 45, 2, 1, 3);
+        try (Postgres postgres = new Postgres(CHILDREN);
+                TestCluster cluster = TestCluster.of(3, patient).start()) {
+            Copy copy = new Copy(cluster, postgres, "acme");
+            // It keeps the window from sealing, however slow the machine is.
+            cluster.done("patch", "v1", "--jar", cluster.jar(PostgresSinkTest.AlwaysFails.class));
+            Instant start = copy.nextLarge();
+            copy.send("vcpus", start, 8);
+            copy.awaitLogTime(start.plusSeconds(8));
+            cluster.done("deploy", "v2", "--set", Copy.METERS);
+            TestCluster.await("the sink knows of levels", () -> {
+                copy.sink();
+                return !postgres.sql("TABLE acme.level_feed").isEmpty();
+            });
+
+            cluster.done("patch", "v1", "--like", "v2", "--recompute");
+            copy.awaitSealedBefore(start.plusSeconds(8));
+            copy.sink().exits(0);
+            assertThat(copy.invoice(start, 8)).isEqualTo("vcpus 64");
+
+            // As the upgrade finds what release 0.5 left.
+            postgres.sql("DELETE FROM acme.levels; UPDATE acme.sizes SET whole_before = DEFAULT");
+            copy.sink().exits(0);
+            assertThat(copy.invoice(start, 8)).isEqualTo("vcpus 64");
         }
     }
 
