@@ -48,7 +48,7 @@ however short `--log` is. Windows that a stuck version has kept unsealed for lon
 The logs and the ledger of a cluster that awaits a restore get no tick (`Past`), so their first can lie in the past. The restore raises that limit step by step, and the limit is also where it goes on after an interruption.
 
 - **The history must not be ahead of the logs.** An adjustment whose backfill is not archived would be billed again by the resend. So the restore takes the newest cut that the logs bear out, and only the epochs from the last.
-- **Sealed minutes of the unsealed hour** keep the backup's rows and versions, and count as the new cluster's own, since it has their events. Their backfills are billed again, so that `events` and `restate` see them.
+- **Sealed minutes of the unsealed hour** keep the backup's rows and versions, and count as the new cluster's own, since it has their events. Their backfills are logged again, so that `events` and `restate` see them, but [keep their adjustments](restore-decides-nothing.md).
 - **Identities** are computed from the events, under a new key, so each goes to one log whatever the new cluster's shape.
 
 ## Measured
@@ -86,7 +86,6 @@ A quarter of the profile is looking names up, and most of the rest is columns. T
 
 - One command reads the whole restore, with all events of `--remember`. At 2M/s that is days, and `restore --remember` only shortens it. Each new log's leader should read its own buckets.
 - A restored cluster does not read its predecessor's archive, so `events` and `restate` end at the restore.
-- After over five minutes of unsealed time, a step takes several seconds, and its events' `logged_at` is the first of them.
-- A patch without a recompute becomes one with it, for the windows that were unsealed.
+- A patch without a recompute becomes one with it, for the windows that were unsealed. [Their invoices wait](bugs/BK29-restore-reprices-patched-windows.md).
 - Frames and jars never expire. A log uploads one segment at a time.
 - The simulator has no archive. Two leaders and a failing store are tested in `LogArchiveTest`, and the history's copy only by `chaos --lose-cluster`.

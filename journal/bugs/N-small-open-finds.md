@@ -16,10 +16,3 @@ Found at 80521c7c by testers, all models, on real processes. None has a committe
 - A rebooted node waits for room on a peer whose full disk alone holds some entry.
 - Once a restore from a file is refused for a changed level, `patch` cannot put the definition right, and advises a new name. Founding another cluster works.
 - By reading: `restate` keeps its build even if it is then refused, so that build's levels bind their names.
-
-## After a restore from an archive
-
-- Windows that a caught build had not sealed are computed again by a sound one, but stay incomplete, even after `restate`. `Revisions.inherit` makes
-  every flaw permanent. `RestorePoint.start` could leave out the cells that had not sealed.
-- By reading: flaws come from the cut that the logs bear out, and caught builds from the newest. So a build that was caught in between is stuck, but its sealed windows are not marked.
-- By reading: a retired version that is deployed again bills its old windows' backfills in the base's place, until it is retired again.

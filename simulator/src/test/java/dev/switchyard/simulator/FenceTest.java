@@ -309,7 +309,7 @@ class FenceTest {
                         SETTINGS,
                         sealed.adjustments(),
                         new RevisionBook.Ledger(() -> 0, timeline::routing, () -> 0, Map::of))
-                .restore(new Unfinished(List.of(order), List.of()));
+                .restore(new Unfinished(List.of(order), List.of()), Long.MAX_VALUE);
         apply(List.of());
     }
 

@@ -17,8 +17,9 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.Past;
 import dev.switchyard.core.partition.KeySeeds;
+import dev.switchyard.core.revision.Order;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
-import dev.switchyard.protocol.Window;
 import dev.switchyard.storage.objects.ObjectStores;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -27,9 +28,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Optional;
-import java.util.SortedSet;
-import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
@@ -43,7 +43,7 @@ final class ArchiveRestore {
     private final String url;
     private final long rememberS;
     private final Output out;
-    private final SortedSet<Window> restatedInVain = new TreeSet<>();
+
     private long saidNs = System.nanoTime();
 
     private record Result(String clusterId, Instant archivedThrough, long windows) {}
@@ -79,7 +79,8 @@ final class ArchiveRestore {
     }
 
     int restore(ClusterApi api, Operator operator, Upload upload) throws IOException {
-        Optional<Past> begun = Stream.of(api.get("/v1/restore/past", Past[].class))
+        Optional<Past> begun = Stream.of(
+                        api.get("/v1/restore/past?cluster_version=" + ClusterVersion.NEWEST, Past[].class))
                 .filter(past -> !past.ticks().isEmpty())
                 .findAny();
         long latestS = begun.map(
@@ -96,6 +97,10 @@ final class ArchiveRestore {
             relive.jobs().jars().forEach(jar -> operator.upload(point.jar(jar).copy()));
             try (RestoredLogs logs = new RestoredLogs(api, backup.sha256(), own.logs())) {
                 logs.execute(relive);
+                // The backup's own retention has only the span that this restore reads.
+                if (point.rememberedS() > operator.status().retention().rememberS()) {
+                    operator.execute(new Command.SetRetention(null, Map.of(), point.rememberedS()));
+                }
                 long fedS = begun.map(Past::fedThroughS).orElse(0L);
                 if (fedS != Past.ALL) {
                     SecureRandom random = new SecureRandom();
@@ -106,6 +111,7 @@ final class ArchiveRestore {
                             reliving.run(fedS, this::sayProgress);
                             return point.forgottenThroughS();
                         });
+                        logs.execute(RelivedControl.recomputes(point));
                         reliving.sendBackfills();
                     });
                 }
@@ -147,13 +153,8 @@ final class ArchiveRestore {
     private void writeHistory(RestorePoint point, Path file) throws IOException {
         try (OutputStream bytes = new BufferedOutputStream(Files.newOutputStream(file))) {
             BackupWriter backup = new BackupWriter(point.start(), bytes);
-            point.forEachRecord(record -> {
-                if (!(record instanceof BackupRecord.Adjusted adjusted && point.isRelived(adjusted.block()))) {
-                    backup.appendIfKept(record, point.kept());
-                } else if (adjusted.block().restated()) {
-                    restatedInVain.add(adjusted.block().window());
-                }
-            });
+            point.forEachRecord(record -> backup.appendIfKept(record, point.kept()));
+            point.placesOfBackfills().forEach(place -> backup.append(new BackupRecord.Adjusted(place)));
             backup.append(new BackupRecord.End(backup.written.windows(), point.kept(), false));
         }
     }
@@ -166,10 +167,12 @@ final class ArchiveRestore {
     }
 
     private void warn(RestorePoint point, Command.Relive relive, long refused) {
-        if (!restatedInVain.isEmpty()) {
-            out.note("WARNING: " + Text.count(restatedInVain.size(), "small window") + " from " + restatedInVain.first()
-                    + " on had been restated inside a large one that was not sealed. Restate them again.");
-        }
+        point.start().unfinished().orders().stream()
+                .filter(order ->
+                        order.state() != Order.State.AUTOMATIC || order.target().fromS() < point.relivedFromS())
+                .map(Order::describe)
+                .distinct()
+                .forEach(cause -> out.note("WARNING: some invoices wait: " + cause + "."));
         if (refused > 0) {
             out.note("WARNING: " + Text.count(refused, "archived event")
                     + " could not be counted. `switchyard late` and `refused` list them.");

@@ -131,7 +131,6 @@ public final class RestoreCommand extends ClusterCommand {
                 : archive.restore(api(), connect(), (history, backup, relive) -> {
                     this.relive = relive;
                     upload(history, backup);
-                    warnOfUnfinished(backup);
                 });
     }
 

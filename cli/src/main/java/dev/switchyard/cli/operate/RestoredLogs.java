@@ -61,8 +61,8 @@ final class RestoredLogs implements Reliving.Logs, AutoCloseable {
     }
 
     @Override
-    public void send(int log, long atS, boolean backfill, Bytes run) {
-        String path = "/v1/restore/events?log=" + log + "&at=" + atS + "&backfill=" + backfill;
+    public void send(int log, long atS, Bytes run) {
+        String path = "/v1/restore/events?log=" + log + "&at=" + atS;
         track(CompletableFuture.runAsync(
                 () -> repeat(() -> {
                     RunTaken taken = api.postRepeatable(path, run.copy(), RunTaken.class);
@@ -127,7 +127,7 @@ final class RestoredLogs implements Reliving.Logs, AutoCloseable {
     /** Ends the restore, and waits, so that a script which goes on to send meets no log that is still in the past. */
     void catchUpWith(Instant present) {
         feedTicksThrough(Past.ALL);
-        IntStream.range(0, logs).forEach(log -> send(log, present.getEpochSecond(), false, Bytes.EMPTY));
+        IntStream.range(0, logs).forEach(log -> send(log, present.getEpochSecond(), Bytes.EMPTY));
         await();
     }
 

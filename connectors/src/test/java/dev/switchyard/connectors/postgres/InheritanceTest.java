@@ -39,7 +39,7 @@ class InheritanceTest {
     @Test
     void onlyArchivesBringEventsBackAndOnlyAsFarAsTheyHadCome() {
         History first = new History(List.of(era(100, Long.MIN_VALUE)), 0, Map.of(), 0, 1);
-        Era archived = first.relivedFrom(80).newest();
+        Era archived = first.relivedFrom(80, 100).newest();
         Era own = era(300, Long.MIN_VALUE);
 
         assertThat(of(archived, own).archivedThrough(1)).isEqualTo(Instant.ofEpochSecond(100));

@@ -67,6 +67,13 @@ public final class AdjustmentBook {
         }
     }
 
+    /** Sets the cursor of a log that has no backfill yet. */
+    public void beginAfter(int partition, long serial) {
+        store.put(
+                AdjustmentKeys.cursor(partition),
+                new BackfillCursor(serial, 0, 0).write(new Encoder()).bytes());
+    }
+
     /** The last that came with a list; empty if none has. */
     public Bytes finding() {
         return store.get(AdjustmentKeys.FINDING);

@@ -14,8 +14,10 @@ public final class ArchivedLog {
     private static final int MAX_DAMAGED = 256;
 
     final Series segments;
+    final int log;
 
     public ArchivedLog(ObjectStore store, ArchiveOwner owner, int log) {
+        this.log = log;
         segments = new Series(store, owner, prefixOf(log));
     }
 

@@ -21,7 +21,7 @@ public final class HistoryArchiver {
 
     /** The cluster, as a backup reads it. */
     public interface Source {
-        /** Null while it has no history. */
+        /** Null while it has no history, or its ledger has yet to hear of a build that was caught. */
         @Nullable
         ClusterCut cut();
 

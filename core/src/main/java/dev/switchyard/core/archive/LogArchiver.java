@@ -1,7 +1,9 @@
 package dev.switchyard.core.archive;
 
+import dev.switchyard.core.backup.IdentityTransfer;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.feed.LogEntry;
+import dev.switchyard.core.partition.Arrival;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.LogWalk;
 import dev.switchyard.core.partition.PartitionEntry;
@@ -30,6 +32,17 @@ public final class LogArchiver {
 
         /** Applied entries from that index on; none if there are no more. */
         List<LogEntry> read(long fromIndex, int maxBytes);
+
+        /**
+         * Some of the identities that the log had at a checkpoint, and none of a later event. Null if they cannot be told
+         * apart, or the cluster's version does not allow archiving them.
+         *
+         * @param from as the last page gave it; empty for the first
+         */
+        IdentityTransfer.@Nullable Page identities(Checkpoint at, String from);
+
+        /** See {@link RestorePoint#neededFromS}. */
+        long neededFromS();
     }
 
     private final Settings settings;
@@ -48,7 +61,14 @@ public final class LogArchiver {
     private long kept;
 
     private long expiryLookedS;
+    private long expiredBeforeS;
     private long expired;
+
+    /** Where the archive begins within the log, until it has the identities from before that. */
+    private @Nullable Checkpoint beginning;
+
+    private String nextPage = "";
+    private @Nullable Long forgottenThroughS;
 
     public LogArchiver(Settings settings, IdentityKey key, ArchivedLog archive, Source source, int segmentBytes) {
         this.key = key;
@@ -67,7 +87,13 @@ public final class LogArchiver {
         walk = new LogWalk(settings, start);
         // A log that has split off has nothing from before its start.
         place = new LogPlace(start.barrier() < 0 ? 0 : start.timeS(), 0);
-        from = stored == null || stored.to().isBefore(place) ? place : stored.to();
+        // One that ends where it begins has only identities, and maybe not the last.
+        LogPlace end =
+                stored == null || stored.to().isBefore(place) || stored.to().equals(stored.from()) ? null : stored.to();
+        from = end == null ? place : end;
+        beginning = end == null && start.barrier() >= 0 ? start : null;
+        nextPage = "";
+        forgottenThroughS = null;
         unread.clear();
     }
 
@@ -82,6 +108,9 @@ public final class LogArchiver {
      * @param keptS for how long segments are kept
      */
     public boolean step(long keptS) {
+        while (beginning != null && gatheredBytes < segmentBytes) {
+            takeIdentities(beginning);
+        }
         while (gatheredBytes < segmentBytes) {
             if (unread.isEmpty() && !unread.addAll(source.read(walk.index() + 1, READ_BYTES))) {
                 if (place.timeS() / SEGMENT_S > from.timeS() / SEGMENT_S) {
@@ -93,6 +122,23 @@ public final class LogArchiver {
         }
         store(keptS);
         return true;
+    }
+
+    private void takeIdentities(Checkpoint at) {
+        IdentityTransfer.Page page = source.identities(at, nextPage);
+        if (page == null || page.next().isEmpty()) {
+            forgottenThroughS = page == null ? null : Math.max(0, page.forgottenThroughS());
+            beginning = null;
+            return;
+        }
+        // A log keeps the identities of those that have split from it, whose own archives may lack them.
+        int logs = settings.logs();
+        while (logs <= archive.log) {
+            logs *= 2;
+        }
+        segment.add(from.timeS(), new Arrival(0, 0, logs, page.identities()));
+        gatheredBytes += page.identities().fingerprints().length();
+        nextPage = page.next();
     }
 
     private void take(LogEntry stored) {
@@ -120,6 +166,7 @@ public final class LogArchiver {
         if (archive.segments.create(header.number(), header.encode(), segment.finish())) {
             newest = header;
             from = place;
+            forgottenThroughS = null;
             for (int i = 0; i < DELETIONS_A_SEGMENT && kept < Math.min(expired, header.oldest()); i++) {
                 archive.segments.delete(kept++);
             }
@@ -136,21 +183,31 @@ public final class LogArchiver {
         if (last == null || !last.to().equals(from)) {
             // What was logged in a gap may have been backfills of any earlier time, so nothing before it is whole.
             long number = last == null ? 0 : last.number() + 1;
-            return new SegmentHeader(number, from, place, number, from.timeS(), segment.backfillsAfter(List.of()));
+            return new SegmentHeader(
+                    number, from, place, number, from.timeS(), segment.backfillsAfter(List.of()), forgottenThroughS);
         }
         long oldest = Math.max(last.oldest(), findExpired(last, keptS));
-        long wholeFromS = oldest == last.oldest() ? last.wholeFromS() : Math.max(last.wholeFromS(), expiryLookedS);
+        long wholeFromS = oldest == last.oldest() ? last.wholeFromS() : Math.max(last.wholeFromS(), expiredBeforeS);
         List<BackfillSpan> backfills = last.backfills().stream()
                 .filter(span -> span.lastLoggedS() >= wholeFromS)
                 .toList();
-        return new SegmentHeader(last.number() + 1, from, place, oldest, wholeFromS, segment.backfillsAfter(backfills));
+        Long forgottenS = forgottenThroughS != null ? forgottenThroughS : last.forgottenThroughS();
+        return new SegmentHeader(
+                last.number() + 1,
+                from,
+                place,
+                oldest,
+                wholeFromS,
+                segment.backfillsAfter(backfills),
+                oldest == last.oldest() ? forgottenS : null);
     }
 
     /** The first segment that has not expired. A search takes twenty requests, so they expire a hundredth of the time at once. */
     private long findExpired(SegmentHeader last, long keptS) {
         long neededS = last.throughS() - keptS;
         if (neededS > expiryLookedS + keptS / 100) {
-            expired = archive.firstReaching(neededS, Math.min(kept, last.oldest()), last.number());
+            expiredBeforeS = Math.min(neededS, source.neededFromS());
+            expired = archive.firstReaching(expiredBeforeS, Math.min(kept, last.oldest()), last.number());
             expiryLookedS = neededS;
         }
         return expired;

@@ -6,6 +6,8 @@ import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.Jobs;
 import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.Ramp;
+import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
@@ -15,15 +17,16 @@ import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** What a new cluster's control is given of a lost one's, so that the same builds own the same windows. */
 public final class RelivedControl {
@@ -41,23 +44,48 @@ public final class RelivedControl {
      */
     public static Command.Relive of(RestorePoint point, String backup, long ownEpochs) {
         Routing old = point.timeline().routing();
-        // The first epoch is the same in every cluster, but for being closed.
-        long skipped = Math.max(Math.min(1, old.newestNumber() - 1), old.newestNumber() - MAX_EPOCHS);
+        Command.Relive command = of(point, backup, ownEpochs, levels -> true);
+        if (excessBytes(command) > 0) {
+            command =
+                    of(point, backup, ownEpochs, FormerBuilds.tellingLevels(old, point.jobs(), skipped(old))::contains);
+            command = new Command.Relive(
+                    command.past(), FormerBuilds.shed(command.jobs(), excessBytes(command)), command.epochs());
+        }
+        if (excessBytes(command) > 0) {
+            throw ArchiveException.lasting("its job versions and their levels take over " + (MAX_BYTES >> 20)
+                    + " MiB, which no cluster can take in");
+        }
+        return command;
+    }
+
+    private static long excessBytes(Command.Relive command) {
+        return (long) Json.encode(command).length() - MAX_BYTES;
+    }
+
+    /** The first epoch is the same in every cluster, but for being closed. */
+    private static long skipped(Routing old) {
+        return Math.max(Math.min(1, old.newestNumber() - 1), old.newestNumber() - MAX_EPOCHS);
+    }
+
+    private static Command.Relive of(RestorePoint point, String backup, long ownEpochs, Predicate<LevelMeters> wanted) {
+        Routing old = point.timeline().routing();
         List<Epoch> kept = old.epochs().stream()
-                .filter(epoch -> epoch.number() > skipped || epoch.levels() != null)
+                .filter(epoch ->
+                        epoch.number() > skipped(old) || (epoch.levels() != null && wanted.test(epoch.levels())))
                 .toList();
         LongUnaryOperator renumbered = number -> ownEpochs
                 + 1
                 + kept.stream().filter(epoch -> epoch.number() < number).count();
         List<Epoch> epochs = kept.stream()
-                .map(epoch -> relived(epoch, old, point.relivedFromS(), renumbered))
+                .map(epoch -> relived(epoch, old, point.relivedFromS(), renumbered, wanted))
                 .toList();
-        Routing routing = new Routing(
-                Stream.concat(Stream.of(old.epochs().get(0)), epochs.stream()).toList());
-        Set<String> needed = routing.epochs().stream()
+        // Only if a log was behind can a version that has retired have windows that the backup lacks.
+        Set<String> needed = old.epochs().stream()
                 .flatMap(epoch -> epoch.lanes().stream())
                 .distinct()
-                .filter(lane -> routing.busyUntilS(lane, point.throughS(), point.settings()) >= point.firstTickS())
+                .filter(lane -> lane.role() != Lane.Role.SHADOW)
+                .filter(lane -> old.busyUntilS(lane, point.throughS(), point.settings(), point::hasSealed)
+                        >= point.firstTickS())
                 .map(Lane::version)
                 .collect(Collectors.toSet());
         Jobs jobs = point.jobs();
@@ -70,7 +98,7 @@ public final class RelivedControl {
                         null))
                 .toList();
         Ramp ramp = jobs.ramp();
-        Command.Relive whole = new Command.Relive(
+        return new Command.Relive(
                 new Past(
                         backup,
                         point.timeline().ticksBetween(point.firstTickS(), point.throughS()),
@@ -78,12 +106,29 @@ public final class RelivedControl {
                 new Jobs(
                         jobs.revision(),
                         versions,
-                        ramp == null || ramp.guard() == 0 ? ramp : ramp.withGuard(renumbered.applyAsLong(ramp.guard())),
+                        ramp == null || ramp.guard() == 0
+                                ? ramp
+                                : ramp.withGuard(
+                                        isPatchedSinceItEnded(ramp, old) ? 0 : renumbered.applyAsLong(ramp.guard())),
                         jobs.lateUses(),
                         buildsOfHeads(point)),
                 epochs);
-        return new Command.Relive(
-                whole.past(), FormerBuilds.shed(whole.jobs(), Json.encode(whole).length() - MAX_BYTES), epochs);
+    }
+
+    /**
+     * The patched build will differ in the guard's unsealed windows, on events that the lost cluster had found right. So that
+     * guard is parted from its ramp: it gives those windows the base's rows, and rolls nothing back.
+     */
+    private static boolean isPatchedSinceItEnded(Ramp ramp, Routing old) {
+        boolean patched = false;
+        for (Epoch epoch : old.epochs()) {
+            LedgerOrder order = epoch.order();
+            boolean fences = order != null
+                    && order.kind() == LedgerOrder.Kind.FENCE
+                    && order.version().equals(ramp.candidate());
+            patched = (epoch.guard() == null || epoch.guard().number() != ramp.guard()) && (patched || fences);
+        }
+        return patched && ramp.livePlan() == null;
     }
 
     /** The new cluster does not know who owned the windows of events up to this time, so it must not backfill them. */
@@ -92,9 +137,39 @@ public final class RelivedControl {
         return skipped <= 1 ? 0 : old.epochs().get(skipped).effectiveFromS() + settings.largestS();
     }
 
-    /** No order is given again, since each version's newest build computes all that is lived through. */
-    static Epoch relived(Epoch epoch, Routing old, long relivedFromS, LongUnaryOperator renumbered) {
+    /**
+     * By version, which of its windows had sealed, if a recompute of it had not finished in the backup. The restore has computed
+     * the rows of the others, but their backfills are still to be put right.
+     */
+    public static Command.FinishRecomputes recomputes(RestorePoint point) {
+        Era era = point.era();
+        Stream<String> toMend = point.start().unfinished().toMend().stream()
+                .map(order -> Objects.requireNonNull(order.recompute()).version());
+        Stream<String> ordered = new Recomputes(point.timeline(), point.settings())
+                .lastOrders().entrySet().stream()
+                        .filter(last -> isUnfinished(last.getValue(), era))
+                        .map(Map.Entry::getKey);
+        return new Command.FinishRecomputes(Stream.concat(toMend, ordered)
+                .distinct()
+                .collect(Collectors.toMap(
+                        version -> version, version -> Sealing.sealedOf(version, era.committedS(), era.holds()))));
+    }
+
+    private static boolean isUnfinished(Epoch lastOrder, Era era) {
+        LedgerOrder.Kind kind = Objects.requireNonNull(lastOrder.order()).kind();
+        return kind == LedgerOrder.Kind.HOLD
+                || (kind == LedgerOrder.Kind.REPLACE
+                        && lastOrder.number() > era.routing().newestNumber());
+    }
+
+    /**
+     * Each version's newest build computes all that is lived through, so no recompute is ordered again. Fences stay, since they
+     * tell a guard that its candidate has been patched.
+     */
+    static Epoch relived(
+            Epoch epoch, Routing old, long relivedFromS, LongUnaryOperator renumbered, Predicate<LevelMeters> wanted) {
         GuardTerms guard = epoch.guard();
+        LedgerOrder given = epoch.order();
         boolean waived = guard != null
                 && old.epochs().stream()
                         .skip(epoch.number() - 1)
@@ -108,23 +183,24 @@ public final class RelivedControl {
                 epoch.owners(),
                 epoch.number() >= old.at(relivedFromS).number() ? epoch.shadows() : Map.of(),
                 guard == null || waived ? null : guard.withNumber(renumbered.applyAsLong(guard.number())),
-                null,
+                given != null && given.kind() == LedgerOrder.Kind.FENCE ? given : null,
                 null,
                 epoch.raisedVersion(),
                 false,
-                relived(epoch.levels(), relivedFromS),
+                Optional.ofNullable(epoch.levels())
+                        .filter(wanted)
+                        .map(levels -> relived(levels, relivedFromS))
+                        .orElse(null),
                 null);
     }
 
     /** The build that computes a window's rows must also say which levels it has. */
-    private static @Nullable LevelMeters relived(@Nullable LevelMeters levels, long relivedFromS) {
-        return levels == null
-                ? null
-                : new LevelMeters(
-                        levels.version(), levels.build(), Math.min(levels.fromS(), relivedFromS), levels.sources());
+    private static LevelMeters relived(LevelMeters levels, long relivedFromS) {
+        return new LevelMeters(
+                levels.version(), levels.build(), Math.min(levels.fromS(), relivedFromS), levels.sources());
     }
 
-    /** By the ids that a restored ledger's heads name. A file brought no builds, and its ids may come again, so those stay without. */
+    /** By the ids that a restored ledger's heads name. */
     private static Map<String, Build> buildsOfHeads(RestorePoint point) {
         Map<String, Build> old = point.jobs().keptBuilds();
         List<Era> eras = point.start().history().eras();
@@ -134,16 +210,11 @@ public final class RelivedControl {
                     .filter(id -> id.startsWith(Build.lastId(version.name())))
                     .forEach(id -> kept.computeIfAbsent(id, old::get));
         }
-        Set<String> earlier = new HashSet<>();
         for (Era era : eras) {
             boolean own = era.equals(eras.get(eras.size() - 1));
-            era.heads().forEach(head -> {
-                String id = head.afterRestore().build();
-                Build build = old.get(own ? head.build() : id);
-                if (earlier.add(id) && build != null) {
-                    kept.put(id, build);
-                }
-            });
+            era.heads()
+                    .forEach(head -> kept.computeIfAbsent(
+                            era.afterRestore(head).build(), id -> old.get(own ? head.build() : id)));
         }
         return kept;
     }

@@ -32,9 +32,6 @@ import java.util.function.ObjIntConsumer;
  * It is safe to repeat from the last tick that the logs were given.
  */
 public final class Reliving {
-    /** Each step waits for every node, so over a long stretch one takes several seconds, and their events are logged at its first. */
-    private static final int MOST_STEPS = 300;
-
     private static final int RUN_BYTES = EventFormat.MAX_RUN_BYTES / 2;
     private static final int ARRIVALS_A_STEP_BITS = 30;
 
@@ -42,8 +39,8 @@ public final class Reliving {
     public interface Logs {
         void feedTicksThrough(long timeS);
 
-        /** The log takes them once it has that tick. */
-        void send(int log, long atS, boolean backfill, Bytes run);
+        /** The log takes them once it has that tick, and backfills those that are too late. */
+        void send(int log, long atS, Bytes run);
 
         /** In the order of the calls. */
         void remember(int log, long position, CarriedIdentities identities);
@@ -60,11 +57,8 @@ public final class Reliving {
     private final KeySeeds key;
     private final Logs logs;
     private final long relivedFromS;
-    private final Runs inTime;
+    private final Runs whole;
     private final Runs counted;
-    private final Runs backfills;
-    /** Events of a step that are too far ahead of its first tick. */
-    private final Encoder tooEarly = new Encoder();
 
     private final Encoder single = new Encoder();
     private long atS;
@@ -81,12 +75,11 @@ public final class Reliving {
         settings = point.settings();
         relivedFromS = point.relivedFromS();
         ScannedRun scanner = new ScannedRun(new IdentityKey(key.high(), key.low()));
-        inTime = new Runs((run, log) -> logs.send(log, atS, false, run));
+        whole = new Runs((run, log) -> logs.send(log, atS, run));
         counted = new Runs((run, log) -> remember(log, identitiesOf(run, scanner)));
-        backfills = new Runs((run, log) -> logs.send(log, point.throughS(), true, run));
     }
 
-    /** Everything but the backfills. It ends with the logs at the archive's last time. */
+    /** Everything but the backfills that were waiting. It ends with the logs at the archive's last time. */
     public void run(long fedThroughS, LongConsumer progress) {
         long firstS = point.firstTickS();
         if (fedThroughS <= firstS) {
@@ -96,7 +89,7 @@ public final class Reliving {
                     .forEach((log, scan) -> new OldLog(log, scan, identitiesFromS).takeBefore(firstS, this::take));
             finishStep();
         }
-        long fromS = Math.max(firstS, stepStartS(fedThroughS));
+        long fromS = Math.max(firstS, fedThroughS);
         List<OldLog> old = new ArrayList<>();
         point.scans(fromS, point.throughS() - 1).forEach((log, scan) -> old.add(new OldLog(log, scan, fromS)));
         for (long nextS = nextS(old); nextS < point.throughS(); nextS = nextS(old)) {
@@ -110,35 +103,17 @@ public final class Reliving {
         return old.stream().mapToLong(OldLog::nextS).min().orElse(Long.MAX_VALUE);
     }
 
-    /** A step stays within one smallest window, so that it parks no event that the lost cluster did not. */
-    private long stepStartS(long timeS) {
-        return timeS - Math.floorMod(timeS, settings.smallestS()) % stepS();
-    }
-
-    private long stepS() {
-        return Math.min(settings.latenessS(), 1 + (point.throughS() - point.firstTickS()) / MOST_STEPS);
-    }
-
-    private void step(List<OldLog> old, long firstS) {
-        long endS = Math.min(Math.min(stepStartS(firstS) + stepS(), settings.nextBoundaryS(firstS)), point.throughS());
-        arrivals = firstS << ARRIVALS_A_STEP_BITS;
-        atS = firstS;
+    /** Each event is logged at its own tick, so it is judged, parked and listed as it was. */
+    private void step(List<OldLog> old, long tickS) {
+        arrivals = tickS << ARRIVALS_A_STEP_BITS;
+        atS = tickS;
         logs.feedTicksThrough(atS);
-        old.forEach(log -> log.takeBefore(endS, this::take));
+        old.forEach(log -> log.takeBefore(tickS + 1, this::take));
         finishStep();
-        if (tooEarly.size() > 0) {
-            atS = point.timeline().tickBeforeS(endS);
-            logs.feedTicksThrough(atS);
-            for (EventReader event = new EventReader(tooEarly.bytes()); event.next(); ) {
-                inTime.add(event);
-            }
-            tooEarly.truncate(0);
-            finishStep();
-        }
     }
 
     private void finishStep() {
-        inTime.flush();
+        whole.flush();
         logs.await(); // Identities come in a barrier, which would void the batches that are under way.
         counted.flush();
         logs.await();
@@ -153,33 +128,32 @@ public final class Reliving {
             if (timeS(event) < relivedFromS) {
                 latestS = Math.max(latestS, timeS(event) + 1);
                 counted.add(written(event, Bytes.EMPTY));
-            } else if (block.loggedS > atS && timeS(event) >= atS + settings.maxFutureS()) {
-                write(event, event.rest(), tooEarly);
             } else {
-                inTime.add(written(event, event.rest()));
+                whole.add(written(event, event.rest()));
             }
         }
     }
 
-    /** Call it once the ledger has the backup, whose adjustments come first. */
+    /** Those that were not adjustments yet. Call it once the ledger has the backup, whose adjustments come first. */
     public void sendBackfills() {
-        point.backfillScans()
+        atS = point.throughS();
+        point.backfillScans(Long.MIN_VALUE)
                 .forEach((log, scan) -> new OldLog(log, scan, point.identitiesFromS())
                         .takeBefore(point.throughS(), (same, block) -> {
                             IntPredicate recorded = recorded(log, block);
                             while (block.events.next()) {
                                 if (isBilledLater(block, recorded)) {
-                                    backfills.add(written(block.events, block.events.rest()));
+                                    whole.add(written(block.events, block.events.rest()));
                                 }
                             }
                         }));
-        backfills.flush();
+        whole.flush();
         logs.await();
     }
 
     /** Of the event at which the block's reader stands. */
     private boolean isBilledLater(Block block, IntPredicate recorded) {
-        return block.backfilled && (timeS(block.events) >= relivedFromS || !recorded.test(block.events.position()));
+        return block.backfilled && !recorded.test(block.events.position());
     }
 
     private IntPredicate recorded(int oldLog, Block block) {
@@ -277,7 +251,11 @@ public final class Reliving {
                 if (segment == null) {
                     return Long.MAX_VALUE;
                 }
-                segment.arrived().stream().filter(each -> each.timeS() >= fromS).forEach(arrived::add);
+                segment.arrived().stream()
+                        // Some may have come before the log's first tick.
+                        .map(each -> new Segment.Logged<>(Math.max(each.timeS(), point.foundedS()), each.item()))
+                        .filter(each -> each.timeS() >= fromS)
+                        .forEach(arrived::add);
                 segment.forEach((loggedS, backfilled, events) -> {
                     serial = backfilled ? Math.max(serial + 1, Backfill.serial(loggedS, 1)) : serial;
                     if (loggedS >= fromS) {

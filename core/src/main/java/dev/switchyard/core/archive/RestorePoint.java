@@ -5,27 +5,33 @@ import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.Era;
-import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.KeptWindows;
+import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.control.Jobs;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.partition.Backfill;
+import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.Order;
 import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The last log time for which an archive is whole, and what a restore takes from it. Windows that start before {@link #relivedFromS}
@@ -52,7 +58,44 @@ public final class RestorePoint {
      * @param mostRememberS older identities are left behind, even if the lost cluster had them
      */
     public RestorePoint(ObjectStore store, ReadAhead readAhead, long latestS, long mostRememberS) {
-        ArchiveOwner found = ArchiveOwner.of(store);
+        this(store, ArchiveOwner.of(store), readAhead, latestS, mostRememberS);
+        if (wholeFromS() > firstTickS()) {
+            throw ArchiveException.lasting(
+                    "the windows from %s on were not sealed, and %s has only the events from %s on"
+                            .formatted(
+                                    Instant.ofEpochSecond(relivedFromS()),
+                                    store.locate(""),
+                                    WantedEvents.firstWholeTime(wholeFromS(), settings())));
+        }
+        long knownFromS = logs.values().stream()
+                .filter(log -> log.forgottenThroughS() == null)
+                .mapToLong(SegmentHeader::wholeFromS)
+                .max()
+                .orElse(0);
+        if (knownFromS > servedBeforeS(retention.rememberS())) {
+            long servedS = timeline().ticksBetween(knownFromS, throughS).stream()
+                    .mapToLong(run -> run.lastS() - run.firstS())
+                    .sum();
+            throw ArchiveException.lasting(
+                    ("%s has only the identities from %s on, so an older event would count again if it were resent with a new time;"
+                                    + " to accept that, add --remember %ds")
+                            .formatted(store.locate(""), Instant.ofEpochSecond(knownFromS), servedS));
+        }
+    }
+
+    /** A restore would read nothing that was logged before this time. It is 0 while that cannot be known. */
+    public static long neededFromS(ObjectStore store) {
+        try {
+            return new RestorePoint(store, ArchiveOwner.of(store), ReadAhead.NONE, Long.MAX_VALUE, Long.MAX_VALUE)
+                    .identitiesFromS();
+        } catch (ArchiveException e) {
+            return 0;
+        }
+    }
+
+    private RestorePoint(
+            ObjectStore store, @Nullable ArchiveOwner found, ReadAhead readAhead, long latestS, long mostRememberS) {
+
         if (found == null) {
             throw ArchiveException.lasting("there is no archive in " + store.locate(""));
         }
@@ -76,14 +119,6 @@ public final class RestorePoint {
         }
         throughS = wholeS;
         backup = archive.cut(archive.newestCutFor(throughS).orElseThrow(tooYoung));
-        if (wholeFromS() > firstTickS()) {
-            throw ArchiveException.lasting(
-                    "the windows from %s on were not sealed, and %s has only the events from %s on"
-                            .formatted(
-                                    Instant.ofEpochSecond(relivedFromS()),
-                                    store.locate(""),
-                                    WantedEvents.firstWholeTime(wholeFromS(), settings())));
-        }
     }
 
     /** It has every event that was accepted before this log time. */
@@ -99,8 +134,18 @@ public final class RestorePoint {
                 .toList();
     }
 
+    /** The lost cluster's first tick. */
+    long foundedS() {
+        return owner.foundedS();
+    }
+
     public Settings settings() {
         return newest.start().settings();
+    }
+
+    /** For how long the lost cluster remembered identities. */
+    public long rememberedS() {
+        return newest.start().retention().rememberS();
     }
 
     public Timeline timeline() {
@@ -117,9 +162,12 @@ public final class RestorePoint {
 
     /** The start of the first window of the largest size that may not have sealed. */
     public long relivedFromS() {
-        long sealedS = backup.cut().start().history().newest().sealedThroughS();
-        long delayS = Math.max(settings().latenessS(), settings().graceS());
-        return Window.containing(settings().largestS(), Math.max(sealedS, owner.foundedS()) - delayS)
+        return firstUnsealedS(Math.max(era().sealedThroughS(), owner.foundedS()), settings());
+    }
+
+    /** @param sealedS every window that was due by this tick has sealed */
+    public static long firstUnsealedS(long sealedS, Settings settings) {
+        return Window.containing(settings.largestS(), sealedS - Math.max(settings.latenessS(), settings.graceS()))
                 .startS();
     }
 
@@ -141,7 +189,7 @@ public final class RestorePoint {
                                 >= Backfill.timeOfSerialS(recorded(log.getKey()).wholeThrough())))
                 .mapToLong(BackfillSpan::earliestS)
                 .reduce(Math.min(relivedFromS(), servedBeforeS(rememberS)), Math::min);
-        return Math.max(wholeFromS(), waitingS - settings().maxFutureS() - 2);
+        return Math.max(0, waitingS - settings().maxFutureS() - 2);
     }
 
     /** Outages do not count toward the time for which identities are remembered. */
@@ -161,14 +209,25 @@ public final class RestorePoint {
     /** No event that has counted, and whose identity is left behind, has a later time. */
     public long forgottenThroughS() {
         long fromS = identitiesFromS();
-        return Math.max(
-                Math.max(
-                        backup.cut().inheritedThroughS(),
-                        RelivedControl.ownersUnknownThroughS(timeline().routing(), settings())),
-                fromS <= owner.foundedS() ? 0 : fromS + settings().maxFutureS());
+        return logs.values().stream()
+                .mapToLong(log -> forgottenThroughS(log, fromS))
+                .reduce(
+                        Math.max(
+                                backup.cut().inheritedThroughS(),
+                                RelivedControl.ownersUnknownThroughS(timeline().routing(), settings())),
+                        Math::max);
     }
 
-    /** The log's backfills that the backup has as adjustments, apart from those of windows that are lived through again. */
+    private long forgottenThroughS(SegmentHeader log, long wantedFromS) {
+        Long beforeArchiveS = log.forgottenThroughS();
+        if (beforeArchiveS != null && wantedFromS <= log.wholeFromS()) {
+            return beforeArchiveS;
+        }
+        long fromS = Math.max(wantedFromS, log.wholeFromS());
+        return fromS <= owner.foundedS() ? 0 : fromS + settings().maxFutureS();
+    }
+
+    /** The log's backfills that the backup has as adjustments. */
     public BackfillCursor recorded(int log) {
         List<BackfillCursor> cursors = backup.cut().recorded();
         return log < cursors.size() ? cursors.get(log) : BackfillCursor.START;
@@ -182,10 +241,10 @@ public final class RestorePoint {
         return scans;
     }
 
-    /** By log, the backfills among the identities that come along. */
-    public Map<Integer, SegmentScan> backfillScans() {
+    /** By log, the backfills among the identities that come along, of that time and later. */
+    Map<Integer, SegmentScan> backfillScans(long earliestS) {
         WantedEvents backfills =
-                new WantedEvents(BucketSet.NONE, Long.MIN_VALUE, Long.MAX_VALUE, identitiesFromS(), Long.MIN_VALUE);
+                new WantedEvents(BucketSet.NONE, earliestS, Long.MAX_VALUE, identitiesFromS(), Long.MIN_VALUE);
         Map<Integer, SegmentScan> scans = new TreeMap<>();
         logs.forEach((log, last) ->
                 scans.put(log, SegmentScan.of(new ArchivedLog(store, owner, log), last, readAhead, backfills)));
@@ -195,19 +254,23 @@ public final class RestorePoint {
     /** The backup's first record. */
     public BackupRecord.Start start() {
         BackupRecord.Start old = backup.cut().start();
-        History history = old.history();
-        long fromS = relivedFromS();
-        Unfinished unfinished = new Unfinished(
-                old.unfinished().orders().stream()
-                        .filter(order -> order.target().fromS() < fromS || order.state() == Order.State.INHERITED)
-                        .toList(),
-                old.unfinished().flaws(),
-                old.unfinished().confirmed());
+        // The newest cut may know of a build that was caught since, and the backup may lack what has ended a flaw.
+        List<Flaw> flaws = Stream.of(old, newest.start())
+                .flatMap(each -> each.unfinished().flaws().stream())
+                .distinct()
+                .toList();
+        long restoredS = old.history().eras().stream()
+                .flatMap(era -> Stream.ofNullable(era.restoredAtS()))
+                .reduce(0L, Math::max);
+        List<Order> orders = Stream.concat(
+                        old.unfinished().orders().stream(), PatchedWindows.orders(this, restoredS).stream())
+                .toList();
+        Unfinished unfinished = new Unfinished(orders, flaws, old.unfinished().confirmed());
         return new BackupRecord.Start(
                 old.clusterId(),
                 old.settings(),
                 retention,
-                history.relivedFrom(fromS),
+                old.history().relivedFrom(relivedFromS(), throughS),
                 old.adjustedThrough(),
                 0,
                 unfinished);
@@ -217,11 +280,46 @@ public final class RestorePoint {
         return backup.kept();
     }
 
-    /** Whether the new cluster makes the adjustment again, or in the case of a restatement must be told to. */
-    public boolean isRelived(AdjustmentBlock block) {
-        Era.Corrections corrections = backup.cut().start().history().newest().corrections();
-        return block.window().startS() >= relivedFromS()
-                && block.position() > Objects.requireNonNull(corrections).inheritedPosition();
+    /** The lost cluster, as the backup found it. */
+    Era era() {
+        return backup.cut().start().history().newest();
+    }
+
+    /** Whether the backup has the window's rows. */
+    boolean hasSealed(Window window) {
+        return Era.thatSealed(window, backup.cut().start().history().eras(), settings()) != null;
+    }
+
+    /**
+     * An empty block wherever a window that is lived through again has backfills. No history holds those that made no row, and a
+     * recompute must find them too.
+     */
+    public List<AdjustmentBlock> placesOfBackfills() {
+        Map<Window, BitSet> buckets = new TreeMap<>();
+        long fromS = relivedFromS();
+        for (SegmentScan scan : backfillScans(fromS).values()) {
+            for (Segment segment = scan.next(); segment != null; segment = scan.next()) {
+                segment.backfilled().stream()
+                        .filter(block -> block.timeS() < throughS)
+                        .forEach(block -> addPlaces(BlockReader.alone(block.item()), fromS, buckets));
+            }
+        }
+        Routing routing = timeline().routing();
+        List<AdjustmentBlock> places = new ArrayList<>();
+        buckets.forEach((window, some) -> some.stream()
+                .forEach(bucket -> places.add(AdjustmentBlock.empty(
+                        window, bucket, routing.at(window.startS()).owner(bucket)))));
+        return places;
+    }
+
+    private void addPlaces(BlockReader event, long fromS, Map<Window, BitSet> buckets) {
+        while (event.next()) {
+            long timeS = Math.floorDiv(event.timeNanos(), EventFormat.NANOS_PER_SECOND);
+            for (long sizeS : timeS < fromS ? List.<Long>of() : settings().windowsS()) {
+                buckets.computeIfAbsent(Window.containing(sizeS, timeS), first -> new BitSet())
+                        .set(event.seriesNames().buckets()[event.series()]);
+            }
+        }
     }
 
     /** The backup's windows and adjustments, those that have expired since included. */

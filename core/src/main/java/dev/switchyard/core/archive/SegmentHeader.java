@@ -4,15 +4,24 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a segment covers, and what its log's archive held once it was there. So the newest is the log's manifest.
  *
  * @param oldest the number of the first segment that may be read. Those before it have expired, or lie before a gap.
  * @param wholeFromS from that one on, the segments have every event that was logged at this time or later
+ * @param forgottenThroughS if set, the first of them have the identities that the log had by then, and no event whose identity it
+ *     had forgotten has a later time
  */
 public record SegmentHeader(
-        long number, LogPlace from, LogPlace to, long oldest, long wholeFromS, List<BackfillSpan> backfills) {
+        long number,
+        LogPlace from,
+        LogPlace to,
+        long oldest,
+        long wholeFromS,
+        List<BackfillSpan> backfills,
+        @Nullable Long forgottenThroughS) {
     /** They have every event that was logged before this time. */
     public long throughS() {
         return to.timeS();
@@ -22,7 +31,8 @@ public record SegmentHeader(
         Encoder out = to.write(from.write(new Encoder().putVarint(number)))
                 .putVarint(oldest)
                 .putVarint(wholeFromS);
-        return out.putList(backfills, span -> span.write(out)).bytes();
+        out.putList(backfills, span -> span.write(out));
+        return (forgottenThroughS == null ? out : out.putSigned(forgottenThroughS)).bytes();
     }
 
     static SegmentHeader decode(Bytes bytes) {
@@ -33,6 +43,7 @@ public record SegmentHeader(
                 LogPlace.read(in),
                 in.getVarint(),
                 in.getVarint(),
-                in.getList(BackfillSpan::read));
+                in.getList(BackfillSpan::read),
+                in.hasMore() ? in.getSigned() : null);
     }
 }

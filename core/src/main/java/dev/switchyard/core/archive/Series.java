@@ -90,13 +90,25 @@ final class Series {
     /** False if another writer, or an earlier try, has taken the number. */
     boolean create(long number, Bytes header, List<Bytes> sections) {
         owner.require(store); // The place may have been emptied, or given to another cluster.
+        if (followsGap(number)) { // Or emptied and begun again, so that the writer must start from what is there.
+            throw ArchiveException.missing(store, key(number - 1));
+        }
         Encoder head = new Encoder().putByte(FORMAT);
         head.putList(sections, section -> head.putFixed(wordOf("", section))).putRaw(header);
         Bytes word =
                 new Encoder().putFixed(wordOf(saltOf(number), head.bytes())).bytes();
-        return store.create(
+        boolean created = store.create(
                 key(number),
                 Stream.concat(Stream.of(word, head.bytes()), sections.stream()).toList());
+        if (created && followsGap(number) && newest().orElse(-1) == number) {
+            delete(number); // The place was begun again while it was on its way.
+            throw ArchiveException.missing(store, key(number - 1));
+        }
+        return created;
+    }
+
+    private boolean followsGap(long number) {
+        return number > 0 && store.read(key(number - 1), 0, 1) == null;
     }
 
     Head head(long number) {

@@ -37,7 +37,7 @@ public final class BackupParser {
         return start;
     }
 
-    /** Such a backup leaves out the adjustments that the new cluster makes again. */
+    /** Such a backup may have empty blocks of adjustments, and one that release 0.5 made may lack its last. */
     public boolean isFromArchive() {
         return start != null && start.history().newest().relivedFromS() != null;
     }
@@ -109,6 +109,8 @@ public final class BackupParser {
             require(
                     start != null && (start.adjustedThrough() == adjustedThrough || isFromArchive()),
                     "it lacks its last adjustments");
+        } else if (record instanceof Adjusted adjusted && adjusted.block().size() == 0 && isFromArchive()) {
+            require(adjusted.block().position() == 0, "its adjustments are out of order");
         } else if (record instanceof Adjusted adjusted && start != null) {
             AdjustmentBlock block = adjusted.block();
             require(
@@ -140,7 +142,7 @@ public final class BackupParser {
             windows += sealed.last() ? 1 : 0;
             position = sealed.last() ? sealed.header().position() : position;
         } else if (record instanceof Adjusted adjusted) {
-            adjustedThrough = adjusted.block().lastPosition();
+            adjustedThrough = Math.max(adjustedThrough, adjusted.block().lastPosition());
         } else {
             ended = true;
         }

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * @param foundedS of an earlier cluster, as in {@link History}; otherwise 0
  * @param relivedFromS the next cluster was restored from this one's archive, and its logs have the events of the windows that
  *     start then or later; otherwise null
+ * @param archivedThroughS those logs have the events that were accepted before this log time. Null also if release 0.5 did the
+ *     restore, which billed those windows' backfills again.
+ * @param restoredAtS when that restore began; null if it is not recorded
  * @param corrections null if the backup does not say, as in releases up to 0.3
  */
 public record Era(
@@ -39,7 +42,9 @@ public record Era(
         @Nullable String clusterId,
         long foundedS,
         @Nullable Corrections corrections,
-        @Nullable Long relivedFromS) {
+        @Nullable Long relivedFromS,
+        @Nullable Long archivedThroughS,
+        @Nullable Long restoredAtS) {
     /**
      * With the routing, this decides how an invoice reads the incomplete windows that the cluster sealed.
      *
@@ -81,11 +86,37 @@ public record Era(
             @Nullable String clusterId,
             long foundedS,
             @Nullable Corrections corrections) {
-        this(timeS, routing, committedS, holds, completeFromS, clusterId, foundedS, corrections, null);
+        this(timeS, routing, committedS, holds, completeFromS, clusterId, foundedS, corrections, null, null, null);
     }
 
-    Era relivedFrom(long startS) {
-        return new Era(timeS, routing, committedS, holds, completeFromS, clusterId, foundedS, corrections, startS);
+    Era relivedFrom(long startS, long throughS) {
+        return new Era(
+                timeS,
+                routing,
+                committedS,
+                holds,
+                completeFromS,
+                clusterId,
+                foundedS,
+                corrections,
+                startS,
+                throughS,
+                null);
+    }
+
+    public Era restoredAt(long begunS) {
+        return new Era(
+                timeS,
+                routing,
+                committedS,
+                holds,
+                completeFromS,
+                clusterId,
+                foundedS,
+                corrections,
+                relivedFromS,
+                archivedThroughS,
+                begunS);
     }
 
     public boolean handsOnEventsOf(Window window) {
@@ -94,15 +125,47 @@ public record Era(
 
     public Era of(String cluster, long clusterFoundedS) {
         return new Era(
-                timeS, routing, committedS, holds, completeFromS, cluster, clusterFoundedS, corrections, relivedFromS);
+                timeS,
+                routing,
+                committedS,
+                holds,
+                completeFromS,
+                cluster,
+                clusterFoundedS,
+                corrections,
+                relivedFromS,
+                archivedThroughS,
+                restoredAtS);
     }
 
     Era with(Corrections made) {
-        return new Era(timeS, routing, committedS, holds, completeFromS, clusterId, foundedS, made, relivedFromS);
+        return new Era(
+                timeS,
+                routing,
+                committedS,
+                holds,
+                completeFromS,
+                clusterId,
+                foundedS,
+                made,
+                relivedFromS,
+                archivedThroughS,
+                restoredAtS);
     }
 
     Era holding(Map<String, Map<String, Long>> held) {
-        return new Era(timeS, routing, committedS, held, completeFromS, clusterId, foundedS, corrections, relivedFromS);
+        return new Era(
+                timeS,
+                routing,
+                committedS,
+                held,
+                completeFromS,
+                clusterId,
+                foundedS,
+                corrections,
+                relivedFromS,
+                archivedThroughS,
+                restoredAtS);
     }
 
     /** Without whatever it had sealed after that time. */
@@ -118,11 +181,18 @@ public record Era(
                         clusterId,
                         foundedS,
                         corrections,
-                        relivedFromS);
+                        relivedFromS,
+                        archivedThroughS,
+                        restoredAtS);
     }
 
     public Stream<Head> heads() {
         return corrections == null ? Stream.empty() : corrections.heads.stream();
+    }
+
+    /** One of its heads, as later clusters know it. Ids of builds come again in each, so those that an archive brings are set apart. */
+    public Head afterRestore(Head head) {
+        return head.afterRestore(archivedThroughS == null ? "" : "+" + archivedThroughS);
     }
 
     public boolean hadSealed(Window window, Settings settings) {

@@ -2,10 +2,12 @@ package dev.switchyard.core.backup;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The extent of a ledger's sealed history at one moment.
@@ -53,8 +55,17 @@ public record History(
     }
 
     /** See {@link Era#relivedFromS}. */
-    public History relivedFrom(long startS) {
-        return withNewest(newest().relivedFrom(startS));
+    public History relivedFrom(long startS, long archivedThroughS) {
+        return withNewest(newest().relivedFrom(startS, archivedThroughS));
+    }
+
+    /** The window's adjustments up to this position are of events that the newest cluster's logs do not have. */
+    public long positionWithoutEvents(Window window, long inheritedPosition) {
+        long position = inheritedPosition;
+        for (int i = eras.size() - 2; i >= 0 && eras.get(i).handsOnEventsOf(window); i--) {
+            position = Objects.requireNonNull(eras.get(i).corrections()).inheritedPosition();
+        }
+        return position;
     }
 
     History withNewest(Era era) {

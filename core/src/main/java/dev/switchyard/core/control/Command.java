@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.switchyard.core.control.cluster.ArchiveUrl;
 import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Widths;
 import java.time.Instant;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.SkipPast.class, name = "skip_past"),
     @JsonSubTypes.Type(value = Command.Relive.class, name = "relive"),
     @JsonSubTypes.Type(value = Command.FeedTicks.class, name = "feed_ticks"),
+    @JsonSubTypes.Type(value = Command.FinishRecomputes.class, name = "finish_recomputes"),
     @JsonSubTypes.Type(value = Command.SetRetention.class, name = "set_retention")
 })
 public sealed interface Command {
@@ -240,6 +242,13 @@ public sealed interface Command {
 
     /** Raises {@link Past#fedThroughS}. */
     record FeedTicks(long throughS) implements OfRestore {}
+
+    /**
+     * Has the backfills of the lost cluster's unfinished recomputes put right, once the ledger has their adjustments.
+     *
+     * @param sealedS by recomputed version, as in {@link LedgerOrder}
+     */
+    record FinishRecomputes(Map<String, Map<String, Long>> sealedS) implements OfRestore {}
 
     /**
      * Spreads buckets over more logs. A restore does so, that each log need take the identities of only one old log.

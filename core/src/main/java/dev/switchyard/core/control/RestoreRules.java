@@ -7,6 +7,7 @@ import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.protocol.ClusterVersion;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,9 @@ final class RestoreRules {
             return relive(relive);
         } else if (command instanceof Command.FeedTicks feed) {
             return feedTicks(feed.throughS());
+        } else if (command instanceof Command.FinishRecomputes finish) {
+            new TreeMap<>(finish.sealedS()).forEach(this::finishRecompute);
+            return Outcome.done("the recomputes are finished", Map.of());
         }
         Past begun = state.config.past();
         Refusal.unless(begun == null || begun.equals(Past.NONE), "this cluster has begun to restore an archive");
@@ -40,6 +44,9 @@ final class RestoreRules {
         Past begun = state.config.past();
         if (begun == null || !begun.backup().equals(past.backup())) {
             Routing own = state.timeline.routing();
+            Refusal.unless(
+                    own.clusterVersion() >= ClusterVersion.SECOND,
+                    "an earlier release founded this cluster; first run `switchyard upgrade finalize`");
             Refusal.unless(
                     begun == null
                             && own.neverOpened()
@@ -121,11 +128,28 @@ final class RestoreRules {
                 new Jobs(revision, List.copyOf(versions.values()), old.ramp(), lateUses, old.keptBuilds()));
     }
 
-    private Outcome feedTicks(long throughS) {
+    /** The version's present build has computed all its unsealed windows. With no hold, the order concerns only their backfills. */
+    private void finishRecompute(String version, Map<String, Long> sealedS) {
+        Refusal.unless(begun().fedThroughS() != Past.ALL, "the restore has ended");
+        Build build = state.config.builds().get(version);
+        if (build != null && new Recomputes(state.timeline, state.settings).lastOrder(version) == null) {
+            LedgerOrder.Reach whole = new LedgerOrder.Reach(0, 0, true, 0, null);
+            new RecomputeRules(state, actor)
+                    .give(LedgerOrder.hold(version, 0, build.id(), null, 0L, whole)
+                            .replacement(state.timeS(), sealedS));
+        }
+    }
+
+    private Past begun() {
         Past past = state.config.past();
         if (past == null) {
             throw Refusal.because("no restore has begun");
         }
+        return past;
+    }
+
+    private Outcome feedTicks(long throughS) {
+        Past past = begun();
         if (throughS > past.fedThroughS()) {
             state.config = state.config.withPast(new Past(past.backup(), past.ticks(), throughS));
         }

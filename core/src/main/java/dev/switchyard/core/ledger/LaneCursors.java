@@ -185,6 +185,10 @@ final class LaneCursors {
         busyUntilS = Math.max(busyUntilS, tickS);
     }
 
+    void excuseAfter(long tickS) {
+        busyUntilS = Math.min(busyUntilS, tickS);
+    }
+
     long busyUntilS() {
         return busyUntilS;
     }

@@ -247,7 +247,7 @@ public final class LedgerReads {
                         progress.routing(),
                         settings));
         List<Head> stored = Stream.concat(
-                        eras.stream().flatMap(Era::heads).map(Head::afterRestore), revisions.heads().stream())
+                        eras.stream().flatMap(era -> era.heads().map(era::afterRestore)), revisions.heads().stream())
                 .toList();
         return Stream.concat(owners.map(owner -> AbsentOwners.fitForHandOver(owner, stored, settings)), stored.stream())
                 .toList();
@@ -421,7 +421,7 @@ public final class LedgerReads {
                 lanes,
                 recent,
                 shadows.comparisons(),
-                guarding.sealing().withBackfill(revisions.finding()),
+                guarding.sealing().withBackfill(revisions.finding()).atLeastThrough(restoration.settledThroughS()),
                 revisions.unfinished().toMend(),
                 vitals.ignoredCommits(),
                 vitals.refusedCommits(),

@@ -160,7 +160,7 @@ public final class LedgerState {
         }
         for (long tickS : advance.ticksS()) {
             if (tickS > timeS()) {
-                progress.tick(tickS, shadows);
+                progress.tick(tickS, shadows, restoration::isSettled);
                 guarding.tick(tickS);
                 revisions.tick();
             }
@@ -294,6 +294,9 @@ public final class LedgerState {
     }
 
     private void add(Commit commit, Checked share) {
+        if (restoration.isSettled(share.window)) {
+            return;
+        }
         if (progress.cursors(commit.lane()).isRedone(commit)) {
             book.addAgain(share.window, commit, share.rows);
             return;

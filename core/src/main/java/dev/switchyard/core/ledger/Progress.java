@@ -74,10 +74,13 @@ final class Progress {
                 .forEach(lane -> Objects.requireNonNull(lanes.remove(lane)).discard());
     }
 
-    void tick(long tickS, Shadows shadows) {
-        shadows.tick(timeS, tickS, routing);
+    /** @param settled the windows that a lost cluster has sealed, and that nobody is to compute or compare again */
+    void tick(long tickS, Shadows shadows, Predicate<Window> settled) {
+        if (!settled.test(Window.containing(settings.smallestS(), tickS))) {
+            shadows.tick(timeS, tickS, routing);
+        }
         lanes.forEach((lane, cursors) -> {
-            long busyUntilS = recent.busyUntilS(lane, tickS, settings);
+            long busyUntilS = recent.busyUntilS(lane, tickS, settings, settled);
             // An archive brings epochs from before the first tick, whose versions may be long retired.
             cursors.tick(tickS, timeS == 0 && busyUntilS < tickS ? 0 : busyUntilS);
             if (lane.role() == Lane.Role.SHADOW) {
@@ -87,6 +90,11 @@ final class Progress {
         firstTickS = timeS == 0 ? tickS : firstTickS;
         timeS = tickS;
         recent = recent.prunedAt(tickS, settings);
+    }
+
+    /** The first tick comes before a restore can say which windows are settled. */
+    void excuse(Predicate<Window> settled) {
+        lanes.forEach((lane, cursors) -> cursors.excuseAfter(recent.busyUntilS(lane, timeS, settings, settled)));
     }
 
     long timeS() {

@@ -11,12 +11,14 @@ import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.backup.UnrecordedHolds;
 import dev.switchyard.core.ledger.reply.Origin;
+import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.revision.RevisionBook;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
@@ -84,9 +86,9 @@ final class Restoration {
             return List.of();
         }
         List<Era> eras = new ArrayList<>(start.history().eras());
-        eras.set(
-                eras.size() - 1,
-                start.history().newest().of(start.clusterId(), start.history().foundedS()));
+        Era last =
+                start.history().newest().of(start.clusterId(), start.history().foundedS());
+        eras.set(eras.size() - 1, parser.isFromArchive() && recordsRestores() ? last.restoredAt(begunS) : last);
         eras.replaceAll(era -> era.until(takenThroughS()));
         return eras;
     }
@@ -104,15 +106,46 @@ final class Restoration {
                 && Era.thatSealed(window, start.history().eras(), settings) != null;
     }
 
-    /** What to add to the versions of a window that the lost cluster may have shown, so that none goes back. */
+    /** Whether, besides, nothing is computed or compared for it again. A restore by release 0.5 did both. */
+    boolean isSettled(Window window) {
+        Start start = parser.start();
+        return start != null && start.history().newest().archivedThroughS() != null && keepsRowsOf(window);
+    }
+
+    /** Every window that was due by this tick is settled. */
+    long settledThroughS() {
+        Start start = parser.start();
+        return start == null || start.history().newest().archivedThroughS() == null
+                ? 0
+                : start.history().newest().sealedThroughS();
+    }
+
+    /** What to add to the versions of a window that a lost cluster may have shown unsealed, so that none goes back. */
     long earlierVersionsOf(Window window) {
         Start start = parser.start();
-        boolean shown = start != null
-                && start.history().newest().handsOnEventsOf(window)
-                && settings.closesAtS(window) <= begunS;
-        return start != null && shown && !keepsRowsOf(window)
-                ? VERSIONS_AN_ERA * start.history().eras().size()
-                : 0;
+        List<Era> eras = start == null ? List.of() : start.history().eras();
+        long versions = 0;
+        for (int i = 0; i < eras.size() && !eras.get(i).hadSealed(window, settings); i++) {
+            if (eras.get(i).handsOnEventsOf(window) && settings.closesAtS(window) <= restoredAtS(eras, i)) {
+                versions = VERSIONS_AN_ERA * (i + 1);
+            }
+        }
+        return versions;
+    }
+
+    /** Release 0.5 recorded it only for the last restore. No other can have begun after its own cluster's end. */
+    private long restoredAtS(List<Era> eras, int lost) {
+        if (lost == eras.size() - 1) {
+            return begunS;
+        }
+        return recordsRestores()
+                ? Objects.requireNonNullElse(
+                        eras.get(lost).restoredAtS(), eras.get(lost + 1).timeS())
+                : Long.MIN_VALUE;
+    }
+
+    private boolean recordsRestores() {
+        return progress.routing().clusterVersion() >= ClusterVersion.SECOND;
     }
 
     /** Null unless the window was restored. */
@@ -230,6 +263,10 @@ final class Restoration {
                         + " windows that held; `switchyard restore` works that out before it sends the file");
             }
             begunS = slice.isDated() ? Math.max(slice.sentS(), progress.timeS()) : 0;
+            Long archivedThroughS = start.history().newest().archivedThroughS();
+            if (archivedThroughS != null) {
+                takeOver(start.history(), archivedThroughS, revisions);
+            }
             if (nothingLost && slice.needsProof()) {
                 requireProof(start);
                 newestEventS = start.history().newest().completeFromS();
@@ -252,7 +289,10 @@ final class Restoration {
                             new Window(sizeS, Math.min(startS, firstUnsealedS(sizeS, takenThroughS()))), end.spared()));
             Start start = parser.start();
             if (start != null && !progress.group().isLedgerShard()) {
-                revisions.restore(start.inherited());
+                Era lost = start.history().newest();
+                revisions.restore(
+                        start.inherited(),
+                        lost.archivedThroughS() == null ? Long.MAX_VALUE : Objects.requireNonNull(lost.relivedFromS()));
             }
             if (nothingLost && start != null && Boolean.TRUE.equals(start.closed())) {
                 // Closing falls inside a window with rows, and only identities tell its held events from its counted
@@ -264,6 +304,14 @@ final class Restoration {
             }
             // However old the file is, its windows get a whole retention here.
             archive.sealingTimes.restart(progress.timeS());
+        }
+    }
+
+    /** The backfills that the backup has as adjustments are logged before the archive's last tick, and all others at it. */
+    private void takeOver(History history, long archivedThroughS, RevisionBook revisions) {
+        progress.excuse(window -> Era.thatSealed(window, history.eras(), settings) != null);
+        if (!progress.group().isLedgerShard()) {
+            revisions.passBackfillsThrough(Backfill.serial(archivedThroughS, 0));
         }
     }
 

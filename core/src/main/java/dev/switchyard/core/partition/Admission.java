@@ -18,6 +18,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Window;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -126,6 +127,9 @@ final class Admission {
         if (search != null) {
             return null;
         }
+        if (intake == Intake.ARCHIVED) {
+            Arrays.fill(remembered, run.count(), fingerprints.size(), false);
+        }
         EarlierKeys.fold(run.count(), fingerprints.size(), remembered, inTime);
         if (intake == Intake.RESENDS_ONLY && !IntStream.range(0, run.count()).allMatch(i -> remembered[i])) {
             return Verdicts.of(Verdicts.Outcome.NO_ROOM);
@@ -143,7 +147,7 @@ final class Admission {
         parking.beginRun();
         byte[] codes = judgeTimes(logTimeS, realTimeMs, unopened);
         if (ifLate != Verdict.TOO_LATE) {
-            rejudgeLate(codes, ifLate);
+            rejudgeLate(codes, ifLate, intake == Intake.ARCHIVED);
         }
         identities.claim(fingerprints, inTime, remembered);
         acceptNew(codes, draft);
@@ -266,9 +270,10 @@ final class Admission {
     }
 
     /** One that may have counted has another code, and stays refused. So does one whose time, such as the year 1, fits no window. */
-    private void rejudgeLate(byte[] codes, Verdict verdict) {
+    private void rejudgeLate(byte[] codes, Verdict verdict, boolean vouchedFor) {
         for (int i = 0; i < codes.length; i++) {
-            if (codes[i] == Verdict.TOO_LATE.code() && !EventFormat.isClamped(run.timesNanos()[i])) {
+            boolean late = codes[i] == Verdict.TOO_LATE.code() || (vouchedFor && codes[i] == Verdict.MAY_HAVE_COUNTED);
+            if (late && !EventFormat.isClamped(run.timesNanos()[i])) {
                 boolean heldBack = isHeldBack(i);
                 anyHeldBack |= heldBack;
                 codes[i] = heldBack ? Verdict.UNKNOWN.code() : verdict.code();

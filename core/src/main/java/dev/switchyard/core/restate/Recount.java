@@ -2,6 +2,7 @@ package dev.switchyard.core.restate;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.backfill.GuardedRows;
+import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
@@ -41,7 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds how some sealed windows, computed again by one build, differ from their adjusted totals. Rows and adjustments from a
- * backup stay as they are, since their events are not here.
+ * backup stay as they are, unless an archive has brought their events.
  */
 final class Recount {
     private static final int LEAST_ADJUSTMENT_BYTES = 24 << 20;
@@ -201,6 +202,7 @@ final class Recount {
                 : computeAgain(baseVersion, base, piece, cut).get();
         double fill = (double) Math.max(again.memoryBytes(), ofBase.memoryBytes())
                 / node.limits().pieceBytes();
+        History history = cut.inheritedPosition() == 0 ? null : node.history();
         Found found = new Found(new ArrayList<>(), new TreeSet<>(), new HashMap<>(), fill);
         long bytes = 0;
         for (long sizeS : sizesS) {
@@ -213,9 +215,9 @@ final class Recount {
                 }
                 List<Bytes> rows = sealed.getOrDefault(i, List.of());
                 List<AdjustmentBlock> blocks = earlier.getOrDefault(window, List.of());
-                if (incomplete.contains(window) && hasInherited(blocks, cut.inheritedPosition())) {
-                    blocks = withPeaksOfParts(
-                            blocks, cut.inheritedPosition(), ofParts(window, piece, cut.inheritedPosition()));
+                long inherited = history == null ? 0 : history.positionWithoutEvents(window, cut.inheritedPosition());
+                if (incomplete.contains(window) && hasInherited(blocks, inherited)) {
+                    blocks = withPeaksOfParts(blocks, inherited, ofParts(window, piece, inherited));
                 }
                 RowTable adjusted = adjusted(rows, blocks, Long.MAX_VALUE);
                 List<Bytes> kept = onlyBackfills || restored.contains(window) ? rows : List.of();
@@ -223,12 +225,12 @@ final class Recount {
                 Predicate<RowReader> byBase = row -> false;
                 if (base != null) {
                     GuardedRows both = guardedRows(window, piece, billed, ofBase.of(window));
-                    GuardedRows.Verdict verdict = both.onTopOf(
-                            adjusted(kept, blocks, cut.inheritedPosition()).encode(), List.of());
+                    GuardedRows.Verdict verdict =
+                            both.onTopOf(adjusted(kept, blocks, inherited).encode(), List.of());
                     billed = both.billed(verdict);
                     byBase = verdict.ofBase();
                 }
-                RowTable wanted = wanted(kept, blocks, cut.inheritedPosition(), billed);
+                RowTable wanted = wanted(kept, blocks, inherited, billed);
                 Bytes changed = RowReader.rowsWhere(included, RowDifference.between(adjusted, wanted));
                 if (piece.rows.cutsMeters() && piece.rows.distinctMeters() == null) {
                     changed = withoutMembers(changed, found.cutMeters);

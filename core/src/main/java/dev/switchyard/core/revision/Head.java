@@ -52,7 +52,12 @@ public record Head(
 
     /** A backup carries no build, and ids start again in each cluster, so this names a build that no node has. */
     public Head afterRestore() {
-        return new Head(0, fromS, untilS, version, build + OF_EARLIER_CLUSTER, tenant, namesAbsentOwner());
+        return afterRestore("");
+    }
+
+    /** @param cluster sets the id apart from the same of other clusters */
+    public Head afterRestore(String cluster) {
+        return new Head(0, fromS, untilS, version, build + cluster + OF_EARLIER_CLUSTER, tenant, namesAbsentOwner());
     }
 
     public boolean namesAbsentOwner() {

@@ -31,7 +31,9 @@ public record Order(
         /** An operator began it, or the cluster has tried and failed. */
         OPEN,
         /** It came with a backup. The events are not here, so it can only be abandoned. */
-        INHERITED
+        INHERITED,
+        /** A restore has computed with one build what the lost cluster had with two. An operator restates or accepts that. */
+        REPRICED
     }
 
     public static Order ofRecompute(Window window, BucketSet buckets, Recompute recompute) {
@@ -74,6 +76,11 @@ public record Order(
 
     /** For whoever has to wait for it. */
     public String describe() {
+        if (state == State.REPRICED) {
+            return ("a restore has computed events from before a patch with the patched build, so totals may have changed. Run"
+                            + " `restate %s` with a version, or with --abandon to accept them")
+                    .formatted(target.options());
+        }
         return recompute != null
                 ? ("the backfills of a recomputed window are being restated, which has begun and not finished. If this lasts, run"
                                 + " `restate %s` with a version, or with --abandon")

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** The part of the ledger that takes backfills and corrections. All that it knows is in the store. Only the ledger's thread uses it. */
 public final class RevisionBook {
@@ -206,12 +207,21 @@ public final class RevisionBook {
 
     /** A backup's adjustments keep their positions. */
     public void restore(AdjustmentBlock numbered) {
-        adjustments.put(numbered);
+        if (numbered.size() == 0) {
+            adjustments.add(numbered, 0, 0);
+        } else {
+            adjustments.put(numbered);
+        }
     }
 
-    /** After the backup's adjustments. */
-    public void restore(Unfinished unfinished) {
-        revisions.inherit(unfinished);
+    /** The backup has the adjustments of what any log backfills through this serial. */
+    public void passBackfillsThrough(long serial) {
+        IntStream.range(0, ledger.routing().get().logs(settings)).forEach(log -> adjustments.beginAfter(log, serial));
+    }
+
+    /** After the backup's adjustments. See {@link Revisions#inherit}. */
+    public void restore(Unfinished unfinished, long eventsFromS) {
+        revisions.inherit(unfinished, eventsFromS);
         olderLists.findTornCells();
     }
 

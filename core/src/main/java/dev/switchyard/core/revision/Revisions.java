@@ -3,6 +3,7 @@ package dev.switchyard.core.revision;
 import dev.switchyard.core.adjustment.AdjustmentKeys;
 import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.WindowRun;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -129,9 +130,29 @@ final class Revisions {
         }
     }
 
-    void inherit(Unfinished backup) {
+    /** @param eventsFromS the logs have the events of the windows that start then or later, so those can still be put right */
+    void inherit(Unfinished backup, long eventsFromS) {
         backup.confirmed().forEach(confirmed::add);
-        backup.orders().forEach(order -> orders.add(order.in(Order.State.INHERITED)));
-        backup.flaws().forEach(flaw -> flaws.add(new Flaw(flaw.cause(), flaw.cells(), true, null)));
+        backup.orders()
+                .forEach(order ->
+                        orders.add(order.target().fromS() >= eventsFromS ? order : order.in(Order.State.INHERITED)));
+        for (Flaw flaw : backup.flaws()) {
+            Cells mendable = from(eventsFromS, flaw.cells());
+            Cells lasting = flaw.cells().minus(mendable);
+            if (lasting.any() || !mendable.any()) {
+                flaws.add(new Flaw(flaw.cause(), lasting, true, null));
+            }
+            if (mendable.any()) {
+                flaws.add(flaw.with(mendable));
+            }
+        }
+    }
+
+    private static Cells from(long startS, Cells cells) {
+        List<WindowRun> later = cells.runs().stream()
+                .filter(run -> run.toS() > startS)
+                .map(run -> new WindowRun(run.sizeS(), Math.max(startS, run.fromS()), run.toS()))
+                .toList();
+        return cells.intersection(Cells.of(later, Tenants.ALL));
     }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -216,6 +217,11 @@ public record Routing(List<Epoch> epochs) {
 
     /** The log time through which a lane must commit, for the windows opened by {@code timeS}; 0 if it has none. */
     public long busyUntilS(Lane lane, long timeS, Settings settings) {
+        return busyUntilS(lane, timeS, settings, window -> false);
+    }
+
+    /** @param restored the windows that an earlier cluster has sealed, for which no lane need commit */
+    public long busyUntilS(Lane lane, long timeS, Settings settings, Predicate<Window> restored) {
         long untilS = 0;
         long latestS = timeS;
         for (int i = epochs.size() - 1; i >= 0; i--) {
@@ -223,7 +229,7 @@ public record Routing(List<Epoch> epochs) {
             if (!epoch.buckets(lane).isEmpty()) {
                 for (long sizeS : sizesOf(lane, settings)) {
                     Window last = Window.containing(sizeS, latestS);
-                    if (last.startS() >= epoch.effectiveFromS()) {
+                    if (last.startS() >= epoch.effectiveFromS() && !restored.test(last)) {
                         untilS = Math.max(
                                 untilS,
                                 lane.role() == Lane.Role.SHADOW

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.adjustment.BackfillCursor;
+import dev.switchyard.core.backup.IdentityTransfer;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.feed.LogEntry;
 import dev.switchyard.core.listing.EventCursor;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -67,6 +69,16 @@ class LogArchiveTest {
             return LongStream.range(fromIndex, Math.min(applied, fromIndex + 3))
                     .mapToObj(index -> new LogEntry(index, log.entries.get((int) index)))
                     .toList();
+        }
+
+        @Override
+        public IdentityTransfer.Page identities(Checkpoint at, String from) {
+            return null;
+        }
+
+        @Override
+        public long neededFromS() {
+            return Long.MAX_VALUE;
         }
 
         boolean step(int segmentBytes, long keptS) {
@@ -266,6 +278,27 @@ class LogArchiveTest {
         assertThat(archive.newest().wholeFromS())
                 .isEqualTo(after.checkpointNear(0).timeS());
         assertListed("t1", FIRST_S + 170, log.timeS());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPlaceThatIsEmptiedAndClaimedAgainGetsTheLogFromItsStart(boolean duringAWrite) {
+        write(1, 60, 3);
+        Replica replica = new Replica();
+        replica.applied = 50;
+        replica.copyAll(Long.MAX_VALUE);
+        store.fails = () -> {
+            store.objects.keySet().retainAll(Set.of("cluster"));
+            store.fails = () -> false;
+            return false;
+        };
+        if (!duringAWrite) {
+            store.fails.getAsBoolean();
+        }
+        replica.applied = log.entries.size();
+        assertThatThrownBy(() -> replica.archiver.step(Long.MAX_VALUE)).hasMessageContaining("lacks");
+        new Replica().copyAll(Long.MAX_VALUE);
+        assertListed("t1", FIRST_S, log.timeS());
     }
 
     @Test

@@ -19,7 +19,8 @@ class RelivedControlTest {
         Epoch patch =
                 new Epoch(2, 4020, first.owners(), Map.of(), null, null, null, null, false, cpuFrom(patchedS), null);
 
-        Epoch relived = RelivedControl.relived(patch, new Routing(List.of(first, patch)), 3600, number -> number);
+        Epoch relived = RelivedControl.relived(
+                patch, new Routing(List.of(first, patch)), 3600, number -> number, levels -> true);
 
         assertThat(relived.levels()).isEqualTo(cpuFrom(definedFromS));
     }

@@ -12,6 +12,7 @@ import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport.Stuck;
 import dev.switchyard.job.LevelSource;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import java.time.Instant;
 import java.util.List;
@@ -77,7 +78,8 @@ class RestoreRulesTest {
     }
 
     private void restoreIntoClusterWith(LevelSource own, Map<String, Stuck> caught) {
-        fresh.timeline = withLevel(Timeline.founding("v1", true), own).withTick(2000);
+        fresh.timeline = withLevel(Timeline.founding("v1", true, ClusterVersion.SECOND), own)
+                .withTick(2000);
         Epoch archived = withLevel(withLevel(Timeline.founding("v1", false), BY_ID), BY_ID)
                 .routing()
                 .newest();

@@ -29,7 +29,7 @@ class ProgressTest {
                 .routing()
                 .epochs()
                 .forEach(progress::addEpoch);
-        progress.tick(START_S + 2000, new Shadows(SETTINGS, false, RowSpace.onHeap()));
+        progress.tick(START_S + 2000, new Shadows(SETTINGS, false, RowSpace.onHeap()), window -> false);
         progress.cursors(Lane.owner("v1")).move(0, START_S + 1000);
         progress.cursors(Lane.owner("v2")).move(0, START_S + 2000);
         progress.hold("v2");

@@ -371,6 +371,18 @@ class AdmissionTest {
     }
 
     @Test
+    void anArchivedEventCountsOnceThoughItsClusterHadForgottenAnEarlierOneWithItsIdentity() {
+        long time = EventFormat.nanos(NOW_S - 1, 0);
+        unapplied.append(new PartitionEntry.Barrier(new Arrival(7, 100, 1, carried(at(time)))).encode(), () -> {});
+        settle();
+        settle();
+        List<Verdicts> replies = new ArrayList<>();
+        leader.submit(at(time, time), Intake.ARCHIVED, NOW_S * 1000, 1, replies::add);
+        settle();
+        assertThat(replies.get(0).codes()).containsExactly(Verdict.ACCEPTED.code(), Verdict.DUPLICATE.code());
+    }
+
+    @Test
     void anArrivalThatIsRepeatedOrWasMeantForFewerLogsAddsNothing() {
         List<Arrival> arrivals = List.of(
                 new Arrival(7, 100, 1, carried(at(1))),

@@ -7,7 +7,9 @@ import dev.switchyard.core.archive.LogArchiver;
 import dev.switchyard.core.archive.ObjectStore;
 import dev.switchyard.core.backup.KeptWindows;
 import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.control.Jobs;
 import dev.switchyard.core.control.Past;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.api.reads.RowReads;
@@ -37,9 +39,15 @@ public final class HistoryCopy implements Copy {
                 return null;
             }
             BackupRoutes.Standing ledger = backups.standing().join();
+            Jobs jobs = control.jobs();
             Timeline timeline = control.timeline();
-            return new ClusterCut(
-                    ledger.start(), ledger.recorded(), ledger.inheritedThroughS(), timeline, control.jobs());
+            // Else a restore would have a build that was caught, and not the flaws that this leaves.
+            boolean lacksDoubt = timeline.routing().epochs().stream()
+                    .skip(ledger.start().history().newest().routing().newestNumber())
+                    .anyMatch(epoch -> epoch.order() != null && epoch.order().kind() == LedgerOrder.Kind.DOUBT);
+            return lacksDoubt
+                    ? null
+                    : new ClusterCut(ledger.start(), ledger.recorded(), ledger.inheritedThroughS(), timeline, jobs);
         }
 
         @Override

@@ -5,16 +5,20 @@ import dev.switchyard.core.archive.ArchiveOwner;
 import dev.switchyard.core.archive.ArchivedLog;
 import dev.switchyard.core.archive.LogArchiver;
 import dev.switchyard.core.archive.ObjectStore;
+import dev.switchyard.core.archive.RestorePoint;
 import dev.switchyard.core.archive.SegmentHeader;
+import dev.switchyard.core.backup.IdentityTransfer;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.feed.LogEntry;
 import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.partition.StoredLogs;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link LogArchiver} on this node's replica. */
 final class LogCopy implements Copy {
@@ -25,7 +29,20 @@ final class LogCopy implements Copy {
     private final ClusterLink link;
     private final LogArchiver archiver;
 
-    private record OwnReplica(StoredLogs logs, int log) implements LogArchiver.Source {
+    private record OwnReplica(Charter charter, ClusterLink link, StoredLogs logs, int log, ObjectStore store)
+            implements LogArchiver.Source {
+        @Override
+        public IdentityTransfer.@Nullable Page identities(Checkpoint at, String from) {
+            return link.timeline().routing().clusterVersion() < ClusterVersion.SECOND
+                    ? null
+                    : logs.identities(charter, log, at, from);
+        }
+
+        @Override
+        public long neededFromS() {
+            return RestorePoint.neededFromS(store);
+        }
+
         @Override
         public Checkpoint checkpointNear(long timeS) {
             StoredLogs.Extent extent = logs.extent(log, timeS).join();
@@ -53,7 +70,7 @@ final class LogCopy implements Copy {
                 settings,
                 new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow()),
                 new ArchivedLog(store, owner, log),
-                new OwnReplica(logs, log),
+                new OwnReplica(charter, link, logs, log, store),
                 SEGMENT_BYTES);
     }
 

@@ -6,6 +6,7 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
@@ -47,11 +48,11 @@ public record RestoreRoutes(
     public List<Route> serve(RpcRegistry peerPort) {
         peerPort.register(TAKE, body -> take(new Decoder(body)));
         return List.of(
-                Route.get("/v1/restore/past", Access.OPERATE, request -> past()),
+                Route.get("/v1/restore/past", Access.OPERATE, this::past).withQuery("cluster_version"),
                 Route.post("/v1/restore/past", Access.OPERATE, this::command)
                         .withBody(RelivedControl.MAX_BYTES, 2L * RelivedControl.MAX_BYTES),
                 Route.post("/v1/restore/events", Access.OPERATE, this::events)
-                        .withQuery("log", "at", "backfill")
+                        .withQuery("log", "at")
                         .withBody(EventFormat.MAX_RUN_BYTES, 16L * EventFormat.MAX_RUN_BYTES));
     }
 
@@ -78,7 +79,12 @@ public record RestoreRoutes(
         return new Verdicts(Verdicts.Outcome.JUDGED, control.timeline().timeS(), codes, details);
     }
 
-    private CompletableFuture<Response> past() {
+    /** Every restore from an archive begins with this call. */
+    private CompletableFuture<Response> past(Request request) {
+        if (request.number("cluster_version", 0, Integer.MAX_VALUE, 0) < ClusterVersion.SECOND) {
+            throw new Problem(
+                    409, "this restore command is older than the cluster, and would lose corrections; upgrade it");
+        }
         return CompletableFuture.completedFuture(
                 Response.json(Stream.ofNullable(control.past()).toList()));
     }
@@ -111,7 +117,6 @@ public record RestoreRoutes(
         Bytes head = new Encoder()
                 .putVarint(log)
                 .putVarint(request.number("at", 0, Long.MAX_VALUE, 0))
-                .putBoolean(request.flag("backfill"))
                 .bytes();
         return caller.call(GroupId.partition(log), TAKE, PATIENCE, head, request.body())
                 .thenApply(taken -> Response.of(200, Response.JSON, taken));
@@ -120,7 +125,7 @@ public record RestoreRoutes(
     private CompletableFuture<Bytes> take(Decoder in) {
         int log = in.getInt();
         long atS = in.getVarint();
-        boolean backfill = in.getBoolean();
+
         Bytes run = in.getRest();
         if (!logs.leads(log)) {
             throw new RpcException(RpcException.Kind.NOT_LEADER, "this node does not lead the log");
@@ -128,7 +133,7 @@ public record RestoreRoutes(
         return logs.extent(log, 0)
                 .thenCompose(now -> now.timeS() < atS
                         ? CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED))
-                        : backfill ? partitions.backfill(log, run) : partitions.submit(log, run))
+                        : partitions.restore(log, run))
                 .thenApply(verdicts -> Json.encode(RunTaken.of(verdicts)));
     }
 }

@@ -1,12 +1,9 @@
 package dev.switchyard.server.partition;
 
 import dev.switchyard.core.backup.IdentityTransfer;
-import dev.switchyard.core.backup.IdentityTransfer.Page;
 import dev.switchyard.core.backup.IdentityTransfer.Progress;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.partition.Arrival;
-import dev.switchyard.core.partition.CarriedIdentities;
-import dev.switchyard.core.partition.KeySeeds;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.partition.Recall;
@@ -22,28 +19,19 @@ import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.storage.identity.DiskIdentityStore;
-import dev.switchyard.storage.identity.IdentityPage;
 import dev.switchyard.storage.identity.IdentityPage.Place;
-import dev.switchyard.storage.identity.IdentitySnapshot;
 import dev.switchyard.transport.GroupCaller;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcRegistry;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** The calls by which a planned move takes identities out of one cluster's logs, and puts them into the next one's. */
 public record IdentityRoutes(Charter charter, Partitions partitions, GroupCaller caller) {
     private static final int READ = 110;
     private static final int TAKE = 111;
     private static final Duration PATIENCE = Duration.ofSeconds(8);
-
-    /** What the slow read needs of the loop. */
-    private record Held(IdentitySnapshot files, List<KeySeeds> keys, long served, int logs, long forgottenThroughS) {}
 
     /** Also has this node answer for the logs that it leads. Only an operator may read, since a page has the cluster's key. */
     public List<Route> serve(RpcRegistry peerPort) {
@@ -64,9 +52,7 @@ public record IdentityRoutes(Charter charter, Partitions partitions, GroupCaller
         Place from;
         try {
             String text = request.optional("from");
-            from = text == null
-                    ? Place.START
-                    : Place.read(new Decoder(Bytes.of(HexFormat.of().parseHex(text))));
+            from = text == null ? Place.START : HeldIdentities.placeOf(text);
         } catch (IllegalArgumentException | MalformedException e) {
             throw Problem.badRequest("'from' must be what the last page gave");
         }
@@ -101,10 +87,10 @@ public record IdentityRoutes(Charter charter, Partitions partitions, GroupCaller
         PartitionMachine machine = led(in.getInt());
         Place from = Place.read(in);
         return machine.asLeader(this::hold)
-                .thenApplyAsync(held -> page(held, from).encode(), partitions.background());
+                .thenApplyAsync(held -> held.page(from).encode(), partitions.background());
     }
 
-    private Held hold(PartitionState state, DiskIdentityStore store) {
+    private HeldIdentities hold(PartitionState state, DiskIdentityStore store) {
         if (!state.routing().closed()) {
             // The backup would have the identities of events that it lacks.
             throw new RpcException(RpcException.Kind.FAILED, "the cluster is not closed to events");
@@ -113,37 +99,7 @@ public record IdentityRoutes(Charter charter, Partitions partitions, GroupCaller
         if (index < 0) {
             throw new RpcException(RpcException.Kind.FAILED, "the log's newest identities are not in its files yet");
         }
-        if (store.forgottenThroughS() == Long.MAX_VALUE) {
-            throw new RpcException(RpcException.Kind.FAILED, "the log has yet to hear what its cluster inherited");
-        }
-        KeySeeds own = new KeySeeds(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
-        List<KeySeeds> keys =
-                Stream.concat(Stream.of(own), state.carriedKeys().stream()).toList();
-        return new Held(
-                store.snapshot(index),
-                keys,
-                state.served(),
-                state.routing().logs(charter.settings()),
-                store.forgottenThroughS());
-    }
-
-    private static Page page(Held held, Place from) {
-        try (IdentitySnapshot files = held.files) {
-            IdentityPage page = files.page(from);
-            if (page == null) {
-                return new Page(
-                        held.logs, "", held.forgottenThroughS, new CarriedIdentities(List.of(), 0, 0, Bytes.EMPTY));
-            }
-            return new Page(
-                    held.logs,
-                    HexFormat.of()
-                            .formatHex(page.next().write(new Encoder()).bytes().copy()),
-                    held.forgottenThroughS,
-                    new CarriedIdentities(
-                            held.keys, page.keepThrough() - held.served, page.latestS(), page.fingerprints()));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return HeldIdentities.of(charter, state, store, index);
     }
 
     /** One with no identities only asks how far the log has come. */

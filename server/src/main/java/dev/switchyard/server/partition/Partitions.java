@@ -235,6 +235,11 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
         return backfill(partition, events, Intake.LATE_LIST);
     }
 
+    /** For the events of an archive. */
+    public CompletableFuture<Verdicts> restore(int partition, Bytes events) {
+        return submit(partition, events, Intake.ARCHIVED);
+    }
+
     private CompletableFuture<Verdicts> backfill(int partition, Bytes events, Intake intake) {
         return inheritance
                 .learn()

@@ -1,13 +1,17 @@
 package dev.switchyard.server.partition;
 
+import dev.switchyard.core.backup.IdentityTransfer;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.raft.Replica;
+import dev.switchyard.storage.identity.IdentityPage;
 import dev.switchyard.transport.RpcException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +61,25 @@ public final class StoredLogs {
                         state.timeS(),
                         state.lastBackfillS(),
                         state.routing()));
+    }
+
+    /** A page of the identities that the log had at a checkpoint; null if its files mix those with later ones. It blocks. */
+    public IdentityTransfer.@Nullable Page identities(Charter charter, int log, Checkpoint at, String from) {
+        IdentityPage.Place place = from.isEmpty() ? IdentityPage.Place.START : HeldIdentities.placeOf(from);
+        return partitions
+                .machine(log)
+                .ask((state, store) -> {
+                    // Only across a checkpoint are no files joined.
+                    if (!state.checkpointIndexes().contains(at.index())) {
+                        throw new RpcException(RpcException.Kind.FAILED, "the log has been trimmed meanwhile");
+                    }
+                    return Optional.of(at.index())
+                            .filter(store::isExactAt)
+                            .map(index -> HeldIdentities.of(charter, state, store, index));
+                })
+                .join()
+                .map(held -> held.page(place))
+                .orElse(null);
     }
 
     /** See {@link Replica#read}. */

@@ -3,6 +3,7 @@ package dev.switchyard.server.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.archive.RestorePoint;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.BackupRecord.End;
@@ -45,6 +46,7 @@ import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.job.LevelSource;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
@@ -60,6 +62,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -604,7 +607,7 @@ class RestoreTest {
                         SETTINGS,
                         old.store.adjustments(),
                         new RevisionBook.Ledger(() -> 0, () -> Routing.EMPTY, () -> 0, Map::of))
-                .restore(new Unfinished(List.of(torn, stale), List.of()));
+                .restore(new Unfinished(List.of(torn, stale), List.of()), Long.MAX_VALUE);
         old.restart();
         Ledger fresh = new Ledger(SETTINGS, true, "v1", HOUR_S + 7200);
         assertThat(fresh.restore(old.backup(), true).refusal()).contains("restating had not finished");
@@ -643,6 +646,31 @@ class RestoreTest {
         assertThat(fresh.state.reads().invoiceStanding(minutes).sealed()).isFalse();
         fresh.restore(old.backup(), false);
         assertThat(fresh.state.reads().invoiceStanding(minutes).sealed()).isTrue();
+    }
+
+    @Test
+    void anEmptyWindowKeepsItsVersionThroughASecondRestore() throws IOException {
+        Ledger second = withSealedHour().restoredFromArchiveAt(HOUR_S + 7200, Unfinished.NONE);
+        second.runUntil(HOUR_S + 5 * 3600);
+        Ledger third = second.restoredFromArchiveAt(HOUR_S + 6 * 3600, Unfinished.NONE);
+        for (Ledger each : List.of(second, third)) {
+            assertThat(Stream.of(60, 6000, 7200)
+                            .map(startS -> each.read(new Window(60, HOUR_S + startS))
+                                    .header()
+                                    .version()))
+                    .containsExactly(1L, 1_000_001L, 1L);
+        }
+    }
+
+    @Test
+    void afterAnArchiveAFlawCanStillBePutRightWhereTheEventsHaveComeAlong() throws IOException {
+        Cells sealed = Cells.of(HOUR, Tenants.ALL);
+        Cells open = Cells.of(new Window(3600, HOUR.endS()), Tenants.ALL);
+        Flaw caught = new Flaw(Flaw.Cause.LATE_ADDITION, sealed.union(open), false, "v1");
+        Ledger fresh =
+                withSealedHour().restoredFromArchiveAt(HOUR_S + 7200, new Unfinished(List.of(), List.of(caught)));
+        assertThat(fresh.state.reads().corrections().unfinished().flaws())
+                .containsExactly(new Flaw(Flaw.Cause.LATE_ADDITION, sealed, true, null), caught.with(open));
     }
 
     private static Bytes rows() {
@@ -715,8 +743,24 @@ class RestoreTest {
             return reads.window(window, null).view(reads.owners(window).orElse(null));
         }
 
+        Ledger restoredFromArchiveAt(long timeS, Unfinished unfinished) throws IOException {
+            long fromS = RestorePoint.firstUnsealedS(state.timeS(), settings);
+            Ledger fresh = new Ledger(settings, true, lane.version(), fromS - settings.maxFutureS() - 2);
+            fresh.timeline = fresh.timeline.withClusterVersion(ClusterVersion.SECOND, settings);
+            fresh.runUntil(fresh.state.timeS() + 1);
+            byte[] backup = backup(state.reads().history().orElseThrow().relivedFrom(fromS, state.timeS()), unfinished);
+            fresh.apply(new RestoreSlice("a", 0, false, false, false, timeS, Bytes.of(backup)));
+            assertThat(fresh.state.reads().restoreProgress().done()).isTrue();
+            return fresh;
+        }
+
         byte[] backup() {
-            History history = state.reads().history().orElseThrow();
+            return backup(
+                    state.reads().history().orElseThrow(),
+                    state.reads().corrections().unfinished());
+        }
+
+        private byte[] backup(History history, Unfinished unfinished) {
             Encoder out = new Encoder().putRaw(BackupFormat.preamble());
             long adjustedThrough = backfill == null ? 0 : backfill.lastPosition();
             BackupFormat.writeFrame(
@@ -727,7 +771,7 @@ class RestoreTest {
                             history,
                             adjustedThrough,
                             logsAhead,
-                            state.reads().corrections().unfinished()),
+                            unfinished),
                     out);
             if (backfill != null) {
                 BackupFormat.writeFrame(new BackupRecord.Adjusted(backfill), out);

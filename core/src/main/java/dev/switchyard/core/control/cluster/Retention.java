@@ -62,9 +62,11 @@ public record Retention(
         return archive == null ? logS : Math.max(logS, unsealedS(settings));
     }
 
-    /** A restore needs the events of all unsealed windows. */
+    /** A restore needs the events of all unsealed windows, and of all identities. Windows that seal late keep theirs for longer. */
     public long keptArchiveS(Settings settings) {
-        return archiveS == null ? Long.MAX_VALUE : Math.max(archiveS, 2 * unsealedS(settings) + settings.maxFutureS());
+        return archiveS == null
+                ? Long.MAX_VALUE
+                : Math.max(Math.max(archiveS, rememberS), 2 * unsealedS(settings) + settings.maxFutureS());
     }
 
     private static long unsealedS(Settings settings) {

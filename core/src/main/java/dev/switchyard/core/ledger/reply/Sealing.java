@@ -35,6 +35,13 @@ public record Sealing(
         return new Sealing(sealedS, holds, all, comparisons);
     }
 
+    /** A restored ledger's cursors begin in the past, but a guard whose windows the lost cluster sealed is over. */
+    public Sealing atLeastThrough(long tickS) {
+        Map<String, Long> raisedS = new TreeMap<>(sealedS);
+        raisedS.replaceAll((version, ownS) -> Math.max(ownS, tickS));
+        return new Sealing(raisedS, holds, breaches, comparisons);
+    }
+
     /** As {@link #sealedS}, and exact for one version's windows, which a partner's hold may keep from sealing too. */
     public Map<String, Long> sealedOf(String version) {
         return sealedOf(version, sealedS, holds);
