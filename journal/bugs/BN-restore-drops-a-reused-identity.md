@@ -1,13 +1,13 @@
-# A restore could call a counted event a duplicate
+# A restore dropped events whose ids had been used before
 
-**Found by** reading, by the model that fixed [B7](B7-young-archive-lacks-identities.md). It was not shown on real nodes.
+**Found by** a tester of release 0.5.0, a model.
 
-**How it showed.** An identity that was forgotten and then used again counts twice, by the rules. A restore brings somewhat more identities than the lost cluster still had, and dropped the second event in silence.
+**How it showed.** Ids were used again after `--remember`, and rightly counted again: 1,010. After a restore the large window had 10, with no warning.
 
-**Cause.** Archived events were looked up among those identities too.
+**Cause.** Archived events were looked up among all identities, which is what made a restore safe to repeat.
 
-**Fix.** They are looked up only under the new cluster's own key, which is what makes a restore safe to repeat. If both events lie in windows that are lived through again, the second is still dropped. That takes a `--remember` shorter than the unsealed time.
+**Fix.** Each is logged at its own tick, so it is a repeat only if the log took its identity at that tick (`TickIdentities`). A run names its tick and is taken at no other, so a copy that was held up adds nothing.
 
-**Cost.** None.
+**Cost.** Until a restore ends, each replica keeps one second's identities on the heap.
 
-**Test.** `AdmissionTest.anArchivedEventCountsOnceThoughItsClusterHadForgottenAnEarlierOneWithItsIdentity`.
+**Test.** `AdmissionTest.anArchivedEventIsADuplicateOnlyAtItsOwnTickWhoeverLeads`.

@@ -6,8 +6,14 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.client.api.Adjustments;
 import dev.switchyard.core.archive.LogArchiver;
+import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.Jobs;
+import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.leader.Status;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Durations;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
@@ -95,6 +101,7 @@ class ArchiveRestoreTest {
     @Test
     void aRetiredVersionStaysRetired() throws IOException {
         found(DAY_S, 1);
+        cluster.done("retention", "--remember", "3d");
         cluster.done("deploy", "v2", "--set", "scale=2");
         user().awaitLogTime(Instant.parse(
                 cluster.done("ramp", "set", "v2", 100).get("effective_from").asText()));
@@ -157,6 +164,33 @@ class ArchiveRestoreTest {
         Window large = Window.containing(40, nowS() + 39);
         user().awaitLogTime(Biller.start(large));
         return large;
+    }
+
+    @Test
+    void untilItHasEndedNeitherEventsNorABackupAreGiven() throws IOException {
+        cluster = TestCluster.awaitingRestore(TestCluster.SMALL).start();
+        long pastS = nowS() - 100;
+        Epoch opening =
+                new Epoch(cluster.status().epoch() + 1, 0, Epoch.first("v1").owners(), Map.of(), null, null, null);
+        Command relive = new Command.Relive(
+                new Past("backup", List.of(new Timeline.Run(pastS, pastS)), pastS),
+                new Jobs(0, List.of(), null, Map.of(), Map.of()),
+                List.of(opening));
+        cluster.api().postRepeatable("/v1/restore/past", Json.encode(relive).copy(), JsonNode.class);
+
+        Object[] events = {
+            "events",
+            "--tenant",
+            "acme",
+            "--from",
+            Instant.ofEpochSecond(pastS),
+            "--to",
+            Instant.ofEpochSecond(pastS + 1)
+        };
+        for (Object[] read : List.of(events, new Object[] {"backup", folder.resolve("file")})) {
+            TestCluster.await(
+                    read[0] + " is refused", () -> cluster.run(read).stderr().contains("has not ended"));
+        }
     }
 
     /** A command that is refused is as good a history as any. */
@@ -225,7 +259,7 @@ class ArchiveRestoreTest {
         long lostS = nowS();
         cluster.close();
         cluster = TestCluster.awaitingRestore(settings).start();
-        cluster.done("restore", archive());
+        cluster.done("restore", archive(), "--remember", "1h");
         restores++;
         cluster.done("retention", "--archive", archive());
         return lostS;
@@ -245,6 +279,7 @@ class ArchiveRestoreTest {
                 answers.put("events of " + tenant, events(tenant, last));
             }
         }
+        answers.put("remember", cluster.status().retention().rememberS());
         // A build may get another id.
         cluster.status()
                 .versions()

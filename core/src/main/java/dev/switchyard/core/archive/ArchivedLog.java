@@ -65,6 +65,22 @@ public final class ArchivedLog {
         return least;
     }
 
+    /** A log time from which the log has served for so long, and no later than the guess. */
+    long servedBeforeS(SegmentHeader last, long spanS, long guessS) {
+        for (long timeS = guessS; ; ) {
+            long number = firstReaching(timeS, last.oldest(), last.number());
+            SegmentHeader before = number > last.oldest() ? firstSound(number - 1, number - 1) : null;
+            if (before == null || before.served() == 0 || last.served() == 0) {
+                return timeS;
+            }
+            long lackingS = spanS - (last.served() - before.served());
+            if (lackingS <= 0) {
+                return before.throughS();
+            }
+            timeS = Math.max(0, before.throughS() - lackingS);
+        }
+    }
+
     /** Damage must fail only the reads that need the damaged segment. */
     private @Nullable SegmentHeader firstSound(long least, long most) {
         for (long number = least; number <= Math.min(most, least + MAX_DAMAGED); number++) {

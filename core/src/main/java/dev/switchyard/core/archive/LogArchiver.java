@@ -184,7 +184,14 @@ public final class LogArchiver {
             // What was logged in a gap may have been backfills of any earlier time, so nothing before it is whole.
             long number = last == null ? 0 : last.number() + 1;
             return new SegmentHeader(
-                    number, from, place, number, from.timeS(), segment.backfillsAfter(List.of()), forgottenThroughS);
+                    number,
+                    from,
+                    place,
+                    number,
+                    from.timeS(),
+                    segment.backfillsAfter(List.of()),
+                    walk.served(),
+                    forgottenThroughS);
         }
         long oldest = Math.max(last.oldest(), findExpired(last, keptS));
         long wholeFromS = oldest == last.oldest() ? last.wholeFromS() : Math.max(last.wholeFromS(), expiredBeforeS);
@@ -199,6 +206,7 @@ public final class LogArchiver {
                 oldest,
                 wholeFromS,
                 segment.backfillsAfter(backfills),
+                walk.served(),
                 oldest == last.oldest() ? forgottenS : null);
     }
 

@@ -50,6 +50,9 @@ public final class RestorePoint {
     private final ArchivedHistory.Stored backup;
     private final Map<Integer, SegmentHeader> logs = new TreeMap<>();
     private final long throughS;
+
+    /** Of all logs, the earliest time whose identities were promised. One may have been down while control was not. */
+    private final long rememberedFromS;
     /** It is a part of the backup, so a restore cannot go on with another than it began with. */
     private final Retention retention;
 
@@ -118,6 +121,11 @@ public final class RestorePoint {
             }
         }
         throughS = wholeS;
+        long byControlS = servedBeforeS(retention.rememberS());
+        rememberedFromS = logs.entrySet().stream()
+                .mapToLong(log -> new ArchivedLog(store, found, log.getKey())
+                        .servedBeforeS(log.getValue(), retention.rememberS(), byControlS))
+                .reduce(byControlS, Math::min);
         backup = archive.cut(archive.newestCutFor(throughS).orElseThrow(tooYoung));
     }
 
@@ -182,13 +190,13 @@ public final class RestorePoint {
 
     /** The identities that were logged from then on come along: those that were promised, and enough to bill the backfills that were waiting. */
     public long identitiesFromS() {
-        long rememberS = Math.max(retention.rememberS(), settings().latenessS());
+        long promisedS = Math.min(rememberedFromS, servedBeforeS(settings().latenessS()));
         long waitingS = logs.entrySet().stream()
                 .flatMap(log -> log.getValue().backfills().stream()
                         .filter(span -> span.lastLoggedS()
                                 >= Backfill.timeOfSerialS(recorded(log.getKey()).wholeThrough())))
                 .mapToLong(BackfillSpan::earliestS)
-                .reduce(Math.min(relivedFromS(), servedBeforeS(rememberS)), Math::min);
+                .reduce(Math.min(relivedFromS(), promisedS), Math::min);
         return Math.max(0, waitingS - settings().maxFutureS() - 2);
     }
 

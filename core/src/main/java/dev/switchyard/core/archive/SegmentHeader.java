@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param oldest the number of the first segment that may be read. Those before it have expired, or lie before a gap.
  * @param wholeFromS from that one on, the segments have every event that was logged at this time or later
+ * @param served as in a checkpoint, at its end; 0 if release 0.5 wrote it
  * @param forgottenThroughS if set, the first of them have the identities that the log had by then, and no event whose identity it
  *     had forgotten has a later time
  */
@@ -21,6 +22,7 @@ public record SegmentHeader(
         long oldest,
         long wholeFromS,
         List<BackfillSpan> backfills,
+        long served,
         @Nullable Long forgottenThroughS) {
     /** They have every event that was logged before this time. */
     public long throughS() {
@@ -31,7 +33,7 @@ public record SegmentHeader(
         Encoder out = to.write(from.write(new Encoder().putVarint(number)))
                 .putVarint(oldest)
                 .putVarint(wholeFromS);
-        out.putList(backfills, span -> span.write(out));
+        out.putList(backfills, span -> span.write(out)).putVarint(served);
         return (forgottenThroughS == null ? out : out.putSigned(forgottenThroughS)).bytes();
     }
 
@@ -44,6 +46,7 @@ public record SegmentHeader(
                 in.getVarint(),
                 in.getVarint(),
                 in.getList(BackfillSpan::read),
+                in.hasMore() ? in.getVarint() : 0,
                 in.hasMore() ? in.getSigned() : null);
     }
 }

@@ -18,7 +18,6 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Window;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +52,7 @@ final class Admission {
     private final ParkingRoom room;
     private final ParkingShares parking;
     private final BackfillWriter backfill;
+    private TickIdentities ofTick = new TickIdentities();
     private int parkedBytes;
     private long latestNanos;
     private boolean closed;
@@ -69,6 +69,7 @@ final class Admission {
     private boolean[] remembered = new boolean[256];
     private @Nullable Search search;
     private boolean anyHeldBack;
+    private boolean archived;
 
     Admission(
             Settings settings,
@@ -127,12 +128,15 @@ final class Admission {
         if (search != null) {
             return null;
         }
-        if (intake == Intake.ARCHIVED) {
-            Arrays.fill(remembered, run.count(), fingerprints.size(), false);
-        }
+
         EarlierKeys.fold(run.count(), fingerprints.size(), remembered, inTime);
         if (intake == Intake.RESENDS_ONLY && !IntStream.range(0, run.count()).allMatch(i -> remembered[i])) {
             return Verdicts.of(Verdicts.Outcome.NO_ROOM);
+        }
+        // Log time stands still until an archive's events are in, so no limit that only time lifts may hold them back.
+        archived = intake == Intake.ARCHIVED;
+        if (archived) {
+            longNames.advance(0);
         }
         longNames.advance(logTimeS);
         anyHeldBack = false;
@@ -147,9 +151,13 @@ final class Admission {
         parking.beginRun();
         byte[] codes = judgeTimes(logTimeS, realTimeMs, unopened);
         if (ifLate != Verdict.TOO_LATE) {
-            rejudgeLate(codes, ifLate, intake == Intake.ARCHIVED);
+            rejudgeLate(codes, ifLate);
         }
-        identities.claim(fingerprints, inTime, remembered);
+        if (archived) {
+            ofTick.claim(fingerprints, run.count(), inTime, remembered);
+        } else {
+            identities.claim(fingerprints, inTime, remembered);
+        }
         acceptNew(codes, draft);
         keepAccepted(codes, unopened);
         if (intake != Intake.LATE_LIST) {
@@ -169,6 +177,12 @@ final class Admission {
         fingerprints = read.fingerprints;
         fingerprints.truncate(run.count()); // One that has waited for the disk has been here before.
         return earlierKeys.fingerprint(events, lookup.earlierKeys(), fingerprints);
+    }
+
+    /** With what earlier leaders have logged at the present tick. */
+    Admission after(TickIdentities logged) {
+        ofTick = logged.copy();
+        return this;
     }
 
     /** Takes the newest epoch of the log, which holds for all events after it. */
@@ -211,7 +225,7 @@ final class Admission {
     }
 
     private boolean isHeldBack(int event) {
-        return run.isHeldBack(event) || held.holds(run, event);
+        return run.isHeldBack(event) || (!archived && held.holds(run, event));
     }
 
     /** What the last run waits for. */
@@ -270,9 +284,9 @@ final class Admission {
     }
 
     /** One that may have counted has another code, and stays refused. So does one whose time, such as the year 1, fits no window. */
-    private void rejudgeLate(byte[] codes, Verdict verdict, boolean vouchedFor) {
+    private void rejudgeLate(byte[] codes, Verdict verdict) {
         for (int i = 0; i < codes.length; i++) {
-            boolean late = codes[i] == Verdict.TOO_LATE.code() || (vouchedFor && codes[i] == Verdict.MAY_HAVE_COUNTED);
+            boolean late = codes[i] == Verdict.TOO_LATE.code() || (archived && codes[i] == Verdict.MAY_HAVE_COUNTED);
             if (late && !EventFormat.isClamped(run.timesNanos()[i])) {
                 boolean heldBack = isHeldBack(i);
                 anyHeldBack |= heldBack;
@@ -363,6 +377,7 @@ final class Admission {
         long latestS = latestNanos / EventFormat.NANOS_PER_SECOND + 1;
         if (advance != null) {
             parking.release(advance.lastS());
+            ofTick.clear();
             advance.epochs().forEach(this::follow);
         }
         parked.clear();

@@ -7,7 +7,10 @@ public enum Intake {
     BACKFILL,
     /** As {@link #BACKFILL}, and also into a closed log: their senders were refused, and no longer have them. */
     LATE_LIST,
-    /** As {@link #BACKFILL}, for events that a lost cluster has counted. Only this cluster's own identities can say otherwise. */
+    /**
+     * As {@link #BACKFILL}, for events that a lost cluster has counted. The run follows a varint with its tick, and is taken at no
+     * other, since a copy that was held up would count again. See {@link TickIdentities}.
+     */
     ARCHIVED,
     /** The log has no room for new identities, so it answers only a run that has none. */
     RESENDS_ONLY

@@ -41,6 +41,11 @@ public final class LogWalk {
         return reader.timeS();
     }
 
+    /** See {@link Checkpoint#served}. */
+    public long served() {
+        return reader.served();
+    }
+
     /** Another walk can go on from it, if the last entry had a tick that {@linkplain Settings#flushesBetween flushes}. */
     public Checkpoint checkpoint() {
         return reader.checkpoint();

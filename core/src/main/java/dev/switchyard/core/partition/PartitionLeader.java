@@ -10,6 +10,7 @@ import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.ByteRate;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Verdict;
@@ -130,11 +131,18 @@ public final class PartitionLeader {
             long realTimeMs,
             long nowMs,
             Consumer<Verdicts> reply) {
+        Bytes events = run;
+        long wantedS = timeS;
+        if (intake == Intake.ARCHIVED) {
+            Decoder in = new Decoder(run);
+            wantedS = in.getVarint();
+            events = in.getRest();
+        }
         if (admission == null || timeS == 0) {
             reply.accept(Verdicts.of(Outcome.NOT_LEADER));
         } else if (run.length() > EventFormat.MAX_RUN_BYTES) {
             reply.accept(Verdicts.of(Outcome.MALFORMED));
-        } else if (catchingUp || isBackedUp(nowMs)) {
+        } else if (catchingUp || wantedS != timeS || isBackedUp(nowMs)) {
             reply.accept(Verdicts.of(Outcome.OVERLOADED));
         } else {
             if (admission.mostBytes() + 3L * run.length() > MAX_BATCH_BYTES) {
@@ -143,7 +151,7 @@ public final class PartitionLeader {
             buffers.note(run.array().length);
             try {
                 Verdicts verdicts =
-                        admission.judge(run, prepared, timeS, realTimeMs, intake, ifLate(intake), finished, draft);
+                        admission.judge(events, prepared, timeS, realTimeMs, intake, ifLate(intake), finished, draft);
                 if (verdicts == null) {
                     return new Deferred(admission.search(), run, prepared, intake, reply);
                 }

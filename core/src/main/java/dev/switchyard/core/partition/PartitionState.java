@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -49,6 +50,8 @@ public final class PartitionState {
     private final List<Checkpoint> checkpoints = new ArrayList<>();
     private final Fingerprints scratch = new Fingerprints();
     private final TreeMap<Long, Long> unrecorded = new TreeMap<>();
+    private final TickIdentities ofTick = new TickIdentities();
+    private BooleanSupplier mayBeRestoring = () -> false;
     private @Nullable PartitionLeader leader;
     private long keepThrough = Long.MIN_VALUE;
     /** It has read the log only from this time on. */
@@ -146,6 +149,11 @@ public final class PartitionState {
             rehearsable = batch.events().events().length() >= LEAST_REHEARSED_BYTES;
             remember(index, batch, hint, Math.min(batch.backfill().earliestS(), beforeS - settings.latenessS()));
             note(index, batch.backfill());
+            if (reader.timeS() > beforeS) {
+                ofTick.clear();
+            } else if (mayBeRestoring.getAsBoolean()) {
+                ofTick.addAll(fingerprint(batch));
+            }
             for (RefusalRun run : batch.refusals()) {
                 lists.accept(listed.of(run.list()), run);
                 listed = listed.after(run);
@@ -192,14 +200,25 @@ public final class PartitionState {
         if (known == null && !hint.isEmpty()) {
             scratch.setTo(hint);
         } else if (known == null) {
-            scratch.clear();
-            new BlockReader(batch.events(), reader.names()).fingerprintAll(key, scratch);
-            batch.parked().forEach(run -> BlockReader.alone(run.events()).fingerprintAll(key, scratch));
-            if (batch.backfill().hasEvents()) {
-                BlockReader.alone(batch.backfill().events()).fingerprintAll(key, scratch);
-            }
+            fingerprint(batch);
         }
         identities.add(known == null ? scratch : known, earliestS, batch.latestS());
+    }
+
+    private Fingerprints fingerprint(Batch batch) {
+        scratch.clear();
+        new BlockReader(batch.events(), reader.names()).fingerprintAll(key, scratch);
+        batch.parked().forEach(run -> BlockReader.alone(run.events()).fingerprintAll(key, scratch));
+        if (batch.backfill().hasEvents()) {
+            BlockReader.alone(batch.backfill().events()).fingerprintAll(key, scratch);
+        }
+        return scratch;
+    }
+
+    /** Before the first entry. It must hold until this node knows that no more events can come by {@link Intake#ARCHIVED}. */
+    public PartitionState restoringWhile(BooleanSupplier possible) {
+        mayBeRestoring = possible;
+        return this;
     }
 
     private void remember(long index, CarriedIdentities carried) {
@@ -411,13 +430,14 @@ public final class PartitionState {
         leader = new PartitionLeader(
                 reader,
                 () -> new Admission(
-                        settings,
-                        reader.routing().logs(settings),
-                        partition,
-                        key,
-                        identities,
-                        room,
-                        new EarlierKeys(this::carriedKeys)),
+                                settings,
+                                reader.routing().logs(settings),
+                                partition,
+                                key,
+                                identities,
+                                room,
+                                new EarlierKeys(this::carriedKeys))
+                        .after(ofTick),
                 unrecordedBackfills().navigableKeySet(),
                 log,
                 nonce);

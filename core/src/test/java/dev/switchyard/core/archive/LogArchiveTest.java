@@ -287,13 +287,14 @@ class LogArchiveTest {
         Replica replica = new Replica();
         replica.applied = 50;
         replica.copyAll(Long.MAX_VALUE);
+        Runnable beginAgain = () -> store.objects.keySet().retainAll(Set.of("cluster"));
         store.fails = () -> {
-            store.objects.keySet().retainAll(Set.of("cluster"));
+            beginAgain.run();
             store.fails = () -> false;
             return false;
         };
         if (!duringAWrite) {
-            store.fails.getAsBoolean();
+            beginAgain.run();
         }
         replica.applied = log.entries.size();
         assertThatThrownBy(() -> replica.archiver.step(Long.MAX_VALUE)).hasMessageContaining("lacks");

@@ -63,6 +63,7 @@ class RelivingTest {
     private List<Head> heads = List.of();
     private Map<String, Build> keptBuilds = Map.of();
     private List<Epoch> laterEpochs = List.of();
+    private boolean controlNeverStops;
     private long trimmedS;
     private int identityPages;
 
@@ -284,6 +285,16 @@ class RelivingTest {
                 .containsExactly("v1-b1", "v1-b" + builds);
     }
 
+    @Test
+    void anOutageOfOneLogDoesNotCountTowardItsMemory() {
+        WrittenLog log = WrittenLog.random(1, 30, 20);
+        log.tick(1000);
+        IntStream.range(0, 40).forEach(second -> log.tick(1));
+        controlNeverStops = true;
+        retention = new Retention(1, Map.of(), 100);
+        assertThat(archive(log, log.timeS(), log.timeS() - 1).identitiesFromS()).isLessThanOrEqualTo(FIRST_S);
+    }
+
     private void copy(WrittenLog log, long keptS) {
         LogArchiver archiver = new LogArchiver(
                 SETTINGS,
@@ -360,7 +371,11 @@ class RelivingTest {
                 new BackupRecord.Start("one", SETTINGS, retention, history, 0, 0, unfinished),
                 List.of(new BackfillCursor(Backfill.serial(recordedS, 0), 0, 0)),
                 0,
-                new Timeline(log.timeline().runs(), routing),
+                new Timeline(
+                        controlNeverStops
+                                ? List.of(new Timeline.Run(FIRST_S, log.timeS()))
+                                : log.timeline().runs(),
+                        routing),
                 new Jobs(0, List.of(), null, Map.of(), keptBuilds));
         new ArchivedHistory(store, OWNER).create(new ArchivedHistory.Stored(number, 0, cut, history.kept()));
         return new RestorePoint(store, ReadAhead.NONE, Long.MAX_VALUE, Long.MAX_VALUE);

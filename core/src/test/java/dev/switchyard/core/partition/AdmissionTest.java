@@ -371,15 +371,30 @@ class AdmissionTest {
     }
 
     @Test
-    void anArchivedEventCountsOnceThoughItsClusterHadForgottenAnEarlierOneWithItsIdentity() {
+    void anArchivedEventIsADuplicateOnlyAtItsOwnTickWhoeverLeads() {
+        state.restoringWhile(() -> true);
         long time = EventFormat.nanos(NOW_S - 1, 0);
-        unapplied.append(new PartitionEntry.Barrier(new Arrival(7, 100, 1, carried(at(time)))).encode(), () -> {});
+        assertThat(restore(NOW_S, at(time, time))).containsExactly(Verdict.ACCEPTED.code(), Verdict.DUPLICATE.code());
+        leader = state.lead(0, unapplied, 5000);
         settle();
-        settle();
+        assertThat(restore(NOW_S, at(time))).containsExactly(Verdict.DUPLICATE.code());
+        settle(timeline.withTick(NOW_S + 1));
+        assertThat(restore(NOW_S, at(time))).as("a copy that was held up").isEmpty();
+        assertThat(restore(NOW_S + 1, at(time))).containsExactly(Verdict.ACCEPTED.code());
+    }
+
+    @Test
+    void anArchivedEventIsNotHeldBackForItsTenantsRows() {
+        leader.holdBack("t");
+        assertThat(restore(NOW_S, at(EventFormat.nanos(NOW_S - 1, 0)))).containsExactly(Verdict.ACCEPTED.code());
+    }
+
+    private byte[] restore(long tickS, Bytes run) {
         List<Verdicts> replies = new ArrayList<>();
-        leader.submit(at(time, time), Intake.ARCHIVED, NOW_S * 1000, 1, replies::add);
+        leader.submit(
+                new Encoder().putVarint(tickS).putRaw(run).bytes(), Intake.ARCHIVED, NOW_S * 1000, 0, replies::add);
         settle();
-        assertThat(replies.get(0).codes()).containsExactly(Verdict.ACCEPTED.code(), Verdict.DUPLICATE.code());
+        return replies.get(0).codes();
     }
 
     @Test

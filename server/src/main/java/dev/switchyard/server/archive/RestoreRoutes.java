@@ -17,6 +17,7 @@ import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.routing.PartitionIngress;
+import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.control.ControlPlane;
 import dev.switchyard.server.http.Access;
 import dev.switchyard.server.http.Problem;
@@ -63,6 +64,14 @@ public record RestoreRoutes(
                 : (log, run) -> Past.holds(control.timeline(), control.past())
                         ? CompletableFuture.completedFuture(closed(run))
                         : ingress.submit(log, run);
+    }
+
+    /** For a read that would pass for whole without the backfills. */
+    public static void requireEnded(ClusterLink link) {
+        if (link.isReliving()) {
+            throw new Problem(
+                    409, "this cluster's restore from an archive has not ended; if it has failed, run it again");
+        }
     }
 
     private Verdicts closed(Bytes run) {
@@ -133,7 +142,7 @@ public record RestoreRoutes(
         return logs.extent(log, 0)
                 .thenCompose(now -> now.timeS() < atS
                         ? CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED))
-                        : partitions.restore(log, run))
+                        : run.isEmpty() ? partitions.submit(log, run) : partitions.restore(log, atS, run))
                 .thenApply(verdicts -> Json.encode(RunTaken.of(verdicts)));
     }
 }

@@ -2,7 +2,6 @@ package dev.switchyard.server.audit;
 
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.LogDue;
-import dev.switchyard.core.control.Past;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Widths;
 import dev.switchyard.server.archive.ArchiveReplays;
@@ -33,9 +32,7 @@ record NodeLogs(Partitions partitions, ClusterLink link, ArchiveReplays archive)
 
     @Override
     public CompletableFuture<Boolean> hasRecorded(int log, OptionalInt bucket, Duration patience) {
-        // A restore from an archive sends its backfills last.
-        boolean restoring = link.past() != null && Past.holds(link.timeline(), link.past());
-        return restoring
+        return link.isReliving()
                 ? CompletableFuture.completedFuture(false)
                 : within(patience, partitions.whenRecorded(log, bucket));
     }

@@ -19,6 +19,7 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Widths;
 import dev.switchyard.server.api.reads.RowReads;
+import dev.switchyard.server.archive.RestoreRoutes;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.http.Access;
 import dev.switchyard.server.http.Problem;
@@ -129,6 +130,7 @@ public final class BackupRoutes {
 
     /** The logs speak first, so that whatever they vouch for is in the history that is read after them. */
     private CompletableFuture<Response> start() {
+        RestoreRoutes.requireEnded(link);
         return logs.ask()
                 .thenCompose(dues -> ledger.history()
                         .thenCompose(history -> adjustments.cut().thenApply(cut -> start(history, cut, dues))));

@@ -11,6 +11,7 @@ import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.server.archive.RestoreRoutes;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.http.Access;
 import dev.switchyard.server.http.Problem;
@@ -70,6 +71,7 @@ public final class TenantEventsRoute {
         if (!query.from().isBefore(query.to())) {
             throw Problem.badRequest("'from' must be before 'to'");
         }
+        RestoreRoutes.requireEnded(link);
         Listing listing = new Listing(query, (int) request.number("limit", 1, 10_000, 1_000));
         String after = request.optional("after");
         EventCursor cursor = after == null ? null : EventCursor.parse(after);

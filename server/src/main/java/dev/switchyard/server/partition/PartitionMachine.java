@@ -1,5 +1,6 @@
 package dev.switchyard.server.partition;
 
+import dev.switchyard.core.control.Past;
 import dev.switchyard.core.partition.Bookmark;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.Inheritance;
@@ -11,6 +12,7 @@ import dev.switchyard.core.partition.Recall;
 import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.raft.Replica;
@@ -167,10 +169,17 @@ final class PartitionMachine implements ReplicatedMachine {
         counts = IdentityCounts.of(store);
         loop.await(() -> open = new Open(
                 new PartitionState(
-                        node.settings(), node.key(), store, from, List.of(), node.parking(), this::awaitsHeir),
+                                node.settings(), node.key(), store, from, List.of(), node.parking(), this::awaitsHeir)
+                        .restoringWhile(this::mayBeRestoring),
                 store,
                 lists,
                 from));
+    }
+
+    private boolean mayBeRestoring() {
+        Timeline known = node.link().timeline();
+        return known.routing().epochs().isEmpty()
+                || Past.holds(known, node.link().past());
     }
 
     @Override
@@ -184,13 +193,14 @@ final class PartitionMachine implements ReplicatedMachine {
         loop.await(() -> {
             Open restored = Objects.requireNonNull(open);
             PartitionState state = new PartitionState(
-                    node.settings(),
-                    node.key(),
-                    restored.identities,
-                    restored.snapshot,
-                    bookmarks,
-                    node.parking(),
-                    this::awaitsHeir);
+                            node.settings(),
+                            node.key(),
+                            restored.identities,
+                            restored.snapshot,
+                            bookmarks,
+                            node.parking(),
+                            this::awaitsHeir)
+                    .restoringWhile(this::mayBeRestoring);
             open = new Open(state, restored.identities, lists, restored.snapshot);
             lists.resumeAt(state.refusals());
             bookmarks.forEach(open::expectSnapshotAt);

@@ -14,6 +14,7 @@ import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
@@ -236,8 +237,8 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
     }
 
     /** For the events of an archive. */
-    public CompletableFuture<Verdicts> restore(int partition, Bytes events) {
-        return submit(partition, events, Intake.ARCHIVED);
+    public CompletableFuture<Verdicts> restore(int partition, long tickS, Bytes events) {
+        return submit(partition, new Encoder().putVarint(tickS).putRaw(events).bytes(), Intake.ARCHIVED);
     }
 
     private CompletableFuture<Verdicts> backfill(int partition, Bytes events, Intake intake) {
@@ -260,7 +261,8 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
         if (machine == null || !machine.isLeading()) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
         }
-        if (machine.followersLackRoom()) {
+        boolean full = isFull(partition);
+        if (machine.followersLackRoom() || (full && intake == Intake.ARCHIVED)) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NO_ROOM));
         }
         if (heldBytes.get() > maxHeldBytes) {
@@ -271,8 +273,8 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
         long askedMs = Loop.nowMs();
         gauge.asked(partition, bytes);
         CompletableFuture<Verdicts> reply = new CompletableFuture<>();
-        PreparedRun prepared = helpers.prepare(partition, events);
-        machine.submit(events, prepared, isFull(partition) ? Intake.RESENDS_ONLY : intake, verdicts -> {
+        PreparedRun prepared = intake == Intake.ARCHIVED ? null : helpers.prepare(partition, events);
+        machine.submit(events, prepared, full ? Intake.RESENDS_ONLY : intake, verdicts -> {
             if (prepared != null) {
                 helpers.answered(prepared, verdicts.outcome());
             }
