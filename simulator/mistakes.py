@@ -376,7 +376,7 @@ MISTAKES = {
         ("PartlyRestored", "boolean lacking =", "boolean lacking = false; boolean unused ="),
     ],
     "a restore forgets the corrections that were unfinished": [
-        ("Restoration", "revisions.restore(start.inherited());", ""),
+        ("Restoration", "start.inherited(),", "dev.switchyard.core.revision.Unfinished.NONE,"),
     ],
     "levels: a checkpoint outlasts a correction before it": [
         ("LevelHistory", "outdatedFromS.merge(bucket, fromS, Math::min)", "{}"),

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ArchiveRestoreTest.aFinishedRampAndALaterPatchStay`.
+**Test.** `RestoredVersionsTest.aFinishedRampAndALaterPatchStay`.

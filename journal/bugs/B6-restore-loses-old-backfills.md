@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ArchiveRestoreTest.restatementsAndBackfillsInAnOpenWindowStayAsTheyWere`. While a restore is awaited every late event is in that doubt, so its list of events fails without the new intake.
+**Test.** `AdmissionTest.anArchivedBackfillIsTakenHoweverOldItIs`, and that of [B5](B5-restore-lists-adjustments-twice.md).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ArchiveRestoreTest.aRetiredVersionStaysRetired`.
+**Test.** `RestoredVersionsTest.aRetiredVersionStaysRetired`.

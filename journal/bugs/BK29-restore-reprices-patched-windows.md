@@ -11,4 +11,4 @@ Also open: after a planned move, the new cluster's first version bills backfills
 
 **Cost.** After such a restore, one more command, even if the patch changed no number.
 
-**Test.** `ArchiveRestoreTest.theInvoiceOfAWindowThatAPlainPatchFellIntoWaitsForAnOperator`. `suchAWindowKeepsThePriceOfItsEarlierEvents` is expected to fail.
+**Test.** `RestoredPatchesTest.theInvoiceOfAWindowThatAPlainPatchFellIntoWaitsForAnOperator`. `suchAWindowKeepsThePriceOfItsEarlierEvents` is expected to fail.

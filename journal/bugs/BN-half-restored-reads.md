@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ArchiveRestoreTest.untilItHasEndedNeitherEventsNorABackupAreGiven`.
+**Test.** `RestoredVersionsTest.untilItHasEndedNeitherEventsNorABackupAreGiven`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `ArchiveRestoreTest.aRetiredVersionStaysRetired` restores with that option, and compares the spans.
+**Test.** `RestoredVersionsTest.aRetiredVersionStaysRetired` restores with that option, and compares the spans.

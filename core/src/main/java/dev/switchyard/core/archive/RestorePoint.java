@@ -9,6 +9,7 @@ import dev.switchyard.core.backup.KeptWindows;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.control.Jobs;
 import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.Order;
@@ -170,13 +171,7 @@ public final class RestorePoint {
 
     /** The start of the first window of the largest size that may not have sealed. */
     public long relivedFromS() {
-        return firstUnsealedS(Math.max(era().sealedThroughS(), owner.foundedS()), settings());
-    }
-
-    /** @param sealedS every window that was due by this tick has sealed */
-    public static long firstUnsealedS(long sealedS, Settings settings) {
-        return Window.containing(settings.largestS(), sealedS - Math.max(settings.latenessS(), settings.graceS()))
-                .startS();
+        return Sealing.firstUnsealedS(Math.max(era().sealedThroughS(), owner.foundedS()), settings());
     }
 
     /** No event of such a window was logged before this tick. */

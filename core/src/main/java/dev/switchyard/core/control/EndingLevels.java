@@ -72,9 +72,11 @@ public final class EndingLevels {
         Stream<LevelMeters> deployed = config.builds().keySet().stream()
                 .filter(version -> !version.equals(build.version()))
                 .flatMap(version -> routing.newestLevelsOf(version).stream());
-        // A backup's levels were compared with those of the build that awaited it.
-        Stream<LevelMeters> awaiting =
-                config.past() == null ? Stream.empty() : routing.newestLevelsOf(config.base()).stream();
+        // A backup's levels were compared with those of the build that awaited it. Until it opens, the ledger does so
+        // again.
+        Stream<LevelMeters> awaiting = config.past() == null || routing.neverOpened()
+                ? Stream.empty()
+                : routing.newestLevelsOf(config.base()).stream();
         Stream<LevelMeters> restaters = routing.levels().stream().filter(old -> config.hasRestated(old.build()));
         List<LevelMeters> binding = Stream.of(deployed, awaiting, routing.levelsOfOwners().stream(), restaters)
                 .flatMap(some -> some)

@@ -31,6 +31,11 @@ public record Past(String backup, List<Timeline.Run> ticks, long fedThroughS) {
         return past == null ? known.routing().neverOpened() : past.fedThroughS != ALL;
     }
 
+    /** Whether a restore from an archive has begun and not ended. The ledger has its part before the logs have all backfills. */
+    public static boolean isUnderWay(@Nullable Past past) {
+        return past != null && past.fedThroughS != ALL;
+    }
+
     public static Timeline before(Timeline own, @Nullable Past past) {
         return past == null ? own : own.beginningWith(past.ticks);
     }

@@ -290,6 +290,11 @@ public final class LedgerReads {
         return restoration.isForeign(position, newest);
     }
 
+    /** As {@link #isForeign}, and see {@link Restoration#isLostAdjustment}. */
+    public boolean isForeignAdjustment(long position) {
+        return isForeign(position, adjustments().newest()) || restoration.isLostAdjustment(position);
+    }
+
     /** The newest that it has. */
     public long epoch() {
         return progress.routing().newestNumber();

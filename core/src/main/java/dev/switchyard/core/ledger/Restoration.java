@@ -88,7 +88,7 @@ final class Restoration {
         List<Era> eras = new ArrayList<>(start.history().eras());
         Era last =
                 start.history().newest().of(start.clusterId(), start.history().foundedS());
-        eras.set(eras.size() - 1, parser.isFromArchive() && recordsRestores() ? last.restoredAt(begunS) : last);
+        eras.set(eras.size() - 1, parser.isFromArchive() && isAtSecondVersion() ? last.restoredAt(begunS) : last);
         eras.replaceAll(era -> era.until(takenThroughS()));
         return eras;
     }
@@ -138,13 +138,13 @@ final class Restoration {
         if (lost == eras.size() - 1) {
             return begunS;
         }
-        return recordsRestores()
+        return isAtSecondVersion()
                 ? Objects.requireNonNullElse(
                         eras.get(lost).restoredAtS(), eras.get(lost + 1).timeS())
                 : Long.MIN_VALUE;
     }
 
-    private boolean recordsRestores() {
+    private boolean isAtSecondVersion() {
         return progress.routing().clusterVersion() >= ClusterVersion.SECOND;
     }
 
@@ -219,6 +219,23 @@ final class Restoration {
         return !isAwaited() && (position > Math.max(newest, leastPosition()) || (belowOwn && !wanted));
     }
 
+    /** Whether a cluster gave it to an adjustment that its archive lacks. That is billed again, so its reader would have it twice. */
+    boolean isLostAdjustment(long position) {
+        List<Era> eras = eras();
+        long inherited = inheritedPosition();
+        for (int i = eras.size() - 1; i >= 0; i--) {
+            if (position > inherited) {
+                Long restoredAtS = eras.get(i).restoredAtS();
+                return eras.get(i).archivedThroughS() != null
+                        && restoredAtS != null
+                        && position < restoredAtS << POSITION_SHIFT;
+            }
+            Era.Corrections made = eras.get(i).corrections();
+            inherited = made == null ? 0 : made.inheritedPosition();
+        }
+        return false;
+    }
+
     void take(RestoreSlice slice, SealedHistory archive, RevisionBook revisions) {
         refusal = objection(slice);
         if (refusal != null || progress.timeS() == 0) { // The first tick is on its way, and the slice is offered again.
@@ -283,6 +300,12 @@ final class Restoration {
             if (nothingLost && end.leavesLate() && slice.isDated() && !slice.dropLate()) {
                 throw new MalformedException("--nothing-lost cannot be true: the old cluster's late list had unbilled"
                         + " events, or could not be read; send the rest with drop_late=true to give them up");
+            }
+            if (!parser.isFromArchive()
+                    && isAtSecondVersion()
+                    && progress.routing().neverOpened()) {
+                requireSameLevels(
+                        Objects.requireNonNull(parser.start()).history()); // A patch may have changed them since.
             }
             end.keptFromS()
                     .forEach((sizeS, startS) -> archive.dropBefore(
@@ -396,8 +419,8 @@ final class Restoration {
         Optional<String> conflict =
                 LevelMeters.conflict(history.newest().routing().levelsOfOwners(), present);
         if (conflict.isPresent()) {
-            throw new MalformedException(
-                    "in the backup, " + conflict.get() + "; found a cluster with the old one's --meters or --jar");
+            throw new MalformedException("in the backup, " + conflict.get()
+                    + "; patch it, or found a cluster with the old one's --meters or --jar");
         }
     }
 

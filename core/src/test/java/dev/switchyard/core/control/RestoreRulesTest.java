@@ -73,6 +73,19 @@ class RestoreRulesTest {
         assertThat(fresh.config.lateUses()).containsOnlyKeys("v2-b1");
     }
 
+    @Test
+    void afterAFileIsRefusedAPatchMayChangeALevelUntilTheClusterOpens() {
+        fresh.timeline = withLevel(
+                Timeline.founding("v1", true, ClusterVersion.SECOND), new LevelSource("cpu", "vm", "name, vcpus"));
+        new RestoreRules(fresh, "operator").decide(new Command.SkipPast());
+        LevelMeters mended = new LevelMeters("v1", "v1-b3", 0, List.of(BY_ID));
+        assertThat(EndingLevels.objectionToSources(fresh.timeline.routing(), fresh.config, mended))
+                .isEmpty();
+        assertThat(EndingLevels.objectionToSources(
+                        fresh.timeline.withClosed(false, SETTINGS).routing(), fresh.config, mended))
+                .isPresent();
+    }
+
     private void restoreIntoClusterWith(LevelSource own) {
         restoreIntoClusterWith(own, Map.of());
     }

@@ -44,6 +44,7 @@ class AdmissionTest {
     /** Forgets nothing. */
     static class Remembered implements IdentityStore {
         final Set<String> all = new HashSet<>();
+        long forgottenS = Long.MIN_VALUE;
         private final Set<String> claims = new HashSet<>();
 
         private static List<String> stored(Fingerprints identities) {
@@ -82,7 +83,7 @@ class AdmissionTest {
 
         @Override
         public long forgottenThroughS() {
-            return Long.MIN_VALUE;
+            return forgottenS;
         }
 
         @Override
@@ -387,6 +388,12 @@ class AdmissionTest {
     void anArchivedEventIsNotHeldBackForItsTenantsRows() {
         leader.holdBack("t");
         assertThat(restore(NOW_S, at(EventFormat.nanos(NOW_S - 1, 0)))).containsExactly(Verdict.ACCEPTED.code());
+    }
+
+    @Test
+    void anArchivedBackfillIsTakenHoweverOldItIs() {
+        atLeader.forgottenS = NOW_S;
+        assertThat(restore(NOW_S, at(EventFormat.nanos(NOW_S - 2000, 0)))).containsExactly(Verdict.ADJUSTED.code());
     }
 
     private byte[] restore(long tickS, Bytes run) {

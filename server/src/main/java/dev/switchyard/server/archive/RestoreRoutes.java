@@ -68,7 +68,7 @@ public record RestoreRoutes(
 
     /** For a read that would pass for whole without the backfills. */
     public static void requireEnded(ClusterLink link) {
-        if (link.isReliving()) {
+        if (Past.isUnderWay(link.past())) {
             throw new Problem(
                     409, "this cluster's restore from an archive has not ended; if it has failed, run it again");
         }

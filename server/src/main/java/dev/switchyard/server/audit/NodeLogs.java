@@ -2,6 +2,7 @@ package dev.switchyard.server.audit;
 
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.LogDue;
+import dev.switchyard.core.control.Past;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Widths;
 import dev.switchyard.server.archive.ArchiveReplays;
@@ -32,7 +33,7 @@ record NodeLogs(Partitions partitions, ClusterLink link, ArchiveReplays archive)
 
     @Override
     public CompletableFuture<Boolean> hasRecorded(int log, OptionalInt bucket, Duration patience) {
-        return link.isReliving()
+        return Past.isUnderWay(link.past())
                 ? CompletableFuture.completedFuture(false)
                 : within(patience, partitions.whenRecorded(log, bucket));
     }

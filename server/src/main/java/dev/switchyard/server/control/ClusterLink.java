@@ -36,11 +36,6 @@ public interface ClusterLink {
         return null;
     }
 
-    /** Whether a restore from an archive has begun and not ended. The ledger has its part before the logs have all backfills. */
-    default boolean isReliving() {
-        return past() != null && Past.holds(timeline(), past());
-    }
-
     /** The build of each version that is not retired. */
     Map<String, Build> builds();
 

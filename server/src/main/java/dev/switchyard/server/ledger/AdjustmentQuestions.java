@@ -105,8 +105,7 @@ final class AdjustmentQuestions {
                         view -> Json.encode(view.page(query.afterPosition(), query.tenant(), query.limit())),
                         Readers::prompt)
                 .waitingFor(reads -> reads.adjustments().newest() > query.afterPosition(), waitMs);
-        return ForeignPosition.refusedIn(
-                page, query.afterPosition(), reads -> reads.adjustments().newest());
+        return ForeignPosition.refusedIn(page, reads -> reads.isForeignAdjustment(query.afterPosition()));
     }
 
     private static Question frames(long afterPosition, long throughPosition) {

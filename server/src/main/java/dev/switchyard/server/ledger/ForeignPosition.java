@@ -4,7 +4,6 @@ import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.http.Problem;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 
 /**
  * The reader of a position that comes from another cluster could miss all that this one numbers lower.
@@ -13,8 +12,7 @@ import java.util.function.ToLongFunction;
 final class ForeignPosition {
     private ForeignPosition() {}
 
-    static Question refusedIn(Question page, long position, ToLongFunction<LedgerReads> newest) {
-        Predicate<LedgerReads> foreign = reads -> reads.isForeign(position, newest.applyAsLong(reads));
+    static Question refusedIn(Question page, Predicate<LedgerReads> foreign) {
         return new Question(
                 reads -> foreign.test(reads) ? () -> Bytes.EMPTY : page.answer().apply(reads),
                 page.offer(),
@@ -30,7 +28,7 @@ final class ForeignPosition {
             throw new Problem(
                     409,
                     "position " + position + " is not in this cluster's feed, so it is from another cluster,"
-                            + " an earlier founding, or entries that were given up; read again from 0");
+                            + " an earlier founding, or entries that were lost or given up; read again from 0");
         }
         return reply;
     }

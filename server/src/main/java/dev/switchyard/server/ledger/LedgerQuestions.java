@@ -148,7 +148,7 @@ public final class LedgerQuestions {
                         reads -> reads.position() > query.afterPosition()
                                 && !reads.changes(query.afterPosition(), 1).isEmpty(),
                         query.waitMs());
-        return ForeignPosition.refusedIn(page, query.afterPosition(), LedgerReads::position);
+        return ForeignPosition.refusedIn(page, reads -> reads.isForeign(query.afterPosition(), reads.position()));
     }
 
     private static Question levels(LevelQuery query) {

@@ -3,7 +3,6 @@ package dev.switchyard.server.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
-import dev.switchyard.core.archive.RestorePoint;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.BackupRecord.End;
@@ -22,6 +21,7 @@ import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.ledger.reply.Origin;
+import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.ledger.reply.Total;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowView;
@@ -673,6 +673,16 @@ class RestoreTest {
                 .containsExactly(new Flaw(Flaw.Cause.LATE_ADDITION, sealed, true, null), caught.with(open));
     }
 
+    @Test
+    void aReaderThatIsPastTheArchivesLastAdjustmentIsRefusedAlsoAfterASecondRestore() throws IOException {
+        Ledger second = withSealedHour().restoredFromArchiveAt(HOUR_S + 7200, Unfinished.NONE);
+        second.runUntil(HOUR_S + 5 * 3600);
+        for (Ledger each : List.of(second, second.restoredFromArchiveAt(HOUR_S + 6 * 3600, Unfinished.NONE))) {
+            assertThat(each.state.reads().isForeignAdjustment(0)).isFalse();
+            assertThat(each.state.reads().isForeignAdjustment(17)).isTrue();
+        }
+    }
+
     private static Bytes rows() {
         Encoder rows = new Encoder();
         for (int i = 0; i < 20; i++) {
@@ -744,7 +754,7 @@ class RestoreTest {
         }
 
         Ledger restoredFromArchiveAt(long timeS, Unfinished unfinished) throws IOException {
-            long fromS = RestorePoint.firstUnsealedS(state.timeS(), settings);
+            long fromS = Sealing.firstUnsealedS(state.timeS(), settings);
             Ledger fresh = new Ledger(settings, true, lane.version(), fromS - settings.maxFutureS() - 2);
             fresh.timeline = fresh.timeline.withClusterVersion(ClusterVersion.SECOND, settings);
             fresh.runUntil(fresh.state.timeS() + 1);

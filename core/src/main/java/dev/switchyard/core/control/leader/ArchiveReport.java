@@ -3,7 +3,9 @@ package dev.switchyard.core.control.leader;
 import dev.switchyard.core.control.Words;
 import dev.switchyard.core.control.cluster.Archived;
 import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Settings;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -64,6 +66,16 @@ final class ArchiveReport {
 
     private static @Nullable Instant time(OptionalLong timeS) {
         return timeS.orElse(0) == 0 ? null : Words.time(timeS.getAsLong());
+    }
+
+    /** @param since as {@link #since} */
+    static Optional<String> beginsTooLate(@Nullable Instant since, Sealing sealing, Settings settings) {
+        long neededS = Sealing.firstUnsealedS(Sealing.throughS(sealing.sealedS(), sealing.holds()), settings);
+        return Optional.ofNullable(since)
+                .map(logged -> logged.plusSeconds(settings.maxFutureS() + 1))
+                .filter(whole -> whole.getEpochSecond() > neededS)
+                .map(whole -> "The archive cannot be restored until the windows that start before " + whole
+                        + " have sealed, since it lacks some of their events. Until then, take backups.");
     }
 
     Optional<String> warning(long nowS) {

@@ -169,6 +169,10 @@ public record StatusReport(
             warnings.add("Invoices count as incomplete: " + ledger.levelsInDoubt() + ".");
         }
         archive().warning(timeline.timeS()).ifPresent(warnings::add);
+        if (ledger != null) {
+            ArchiveReport.beginsTooLate(archive().since(), ledger.sealing(), charter.settings())
+                    .ifPresent(warnings::add);
+        }
         for (String zone : census.complete(roster, nowMs) ? census.silentZones(roster, nowMs) : Set.<String>of()) {
             warnings.add(
                     "No node of zone %s is up. Its replicas are rebuilt elsewhere only after %s of silence. If it will not be back, drain its nodes."

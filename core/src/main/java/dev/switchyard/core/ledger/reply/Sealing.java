@@ -83,6 +83,12 @@ public record Sealing(
                 .orElse(0L);
     }
 
+    /** The start of the first of the largest windows that was not due to seal by that tick. */
+    public static long firstUnsealedS(long throughS, Settings settings) {
+        return Window.containing(settings.largestS(), throughS - Math.max(settings.latenessS(), settings.graceS()))
+                .startS();
+    }
+
     /** Whether all of the window's owners let it seal. */
     public static boolean covers(Map<String, Long> sealedS, Window window, Routing routing, Settings settings) {
         return routing.allOwnersLetSeal(window, sealedS, settings);

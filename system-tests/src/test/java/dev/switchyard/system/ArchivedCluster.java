@@ -1,0 +1,181 @@
+package dev.switchyard.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.client.api.Adjustments;
+import dev.switchyard.core.archive.LogArchiver;
+import dev.switchyard.core.control.leader.Status;
+import dev.switchyard.protocol.Durations;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** For tests that lose a cluster, and go on with one that is restored from its archive. */
+@Tag("long")
+@Timeout(value = 10, unit = TimeUnit.MINUTES)
+abstract class ArchivedCluster {
+    static final long SMALL_S = 2;
+    static final long DAY_S = 86_400;
+    private static final List<String> TENANTS = List.of("acme", "globex", "initech");
+
+    @TempDir
+    Path folder;
+
+    TestCluster cluster;
+    int latenessS = 3;
+    private int restores;
+    long beganS;
+
+    @AfterEach
+    void stop() {
+        if (cluster != null) {
+            cluster.close();
+        }
+    }
+
+    void found(long largeS, int shards) throws IOException {
+        assumeTrue(largeS < DAY_S || Instant.now().getEpochSecond() % DAY_S < DAY_S - 600, "the day must stay open");
+        cluster = TestCluster.of(3, new Settings(List.of(SMALL_S, largeS), latenessS, 1, 1, 4, 2, 1, shards))
+                .start();
+        cluster.done("retention", "--archive", archive());
+        beganS = Window.containing(SMALL_S, nowS()).startS();
+    }
+
+    private Path archive() throws IOException {
+        return Files.createDirectories(folder.resolve("archive-" + restores));
+    }
+
+    void restoreTwice() throws IOException {
+        for (int round = 0; round < 2; round++) {
+            Window last = Window.containing(SMALL_S, nowS());
+            Map<String, Object> before = answers(last);
+            List<Adjustments.Adjustment> adjustments = new Biller(cluster).adjustments(null);
+            restore();
+            assertThat(answers(last)).containsExactlyInAnyOrderEntriesOf(before);
+            List<Adjustments.Adjustment> restored = new Biller(cluster).adjustments(null);
+            assertThat(restored.stream().limit(adjustments.size())).isEqualTo(adjustments);
+            assertThat(restored.stream().skip(adjustments.size()))
+                    .as("only a recomputed window that has sealed since gets more")
+                    .allMatch(more -> more.reason().equals("restated")
+                            && more.start()
+                                    .plusSeconds(Durations.parseSeconds(more.window()))
+                                    .isAfter(Biller.start(last)));
+        }
+    }
+
+    /** Returns the log time of the loss. */
+    long restore() throws IOException {
+        Instant needed = Instant.ofEpochSecond(nowS() + 2 * LogArchiver.SEGMENT_S);
+        TestCluster.await(
+                "the archive has it all",
+                () -> needed.isBefore(
+                        Objects.requireNonNullElse(cluster.status().archivedThrough(), needed)));
+        Settings settings = cluster.settings();
+        long lostS = nowS();
+        cluster.close();
+        cluster = TestCluster.awaitingRestore(settings).start();
+        cluster.done("restore", archive(), "--remember", "1h");
+        restores++;
+        cluster.done("retention", "--archive", archive());
+        return lostS;
+    }
+
+    /** By question, for all small windows through this one. */
+    private Map<String, Object> answers(Window last) {
+        Map<String, Object> answers = new TreeMap<>();
+        for (long startS = beganS; startS < last.endS(); startS += SMALL_S) {
+            answers.put("window " + startS, user().awaitSealed(new Window(SMALL_S, startS)));
+        }
+        for (String tenant : TENANTS) {
+            answers.put(
+                    "usage of " + tenant,
+                    usage(tenant, SMALL_S, beganS, last.endS()).get("adjusted_totals"));
+            if (cluster.settings().largestS() == DAY_S) { // Those of sealed large windows stay behind.
+                answers.put("events of " + tenant, events(tenant, last));
+            }
+        }
+        answers.put("remember", cluster.status().retention().rememberS());
+        // A build may get another id.
+        cluster.status()
+                .versions()
+                .forEach(version -> answers.put(
+                        version.name(),
+                        List.of(
+                                version.state() == Status.VersionState.RETIRED,
+                                version.buckets(),
+                                version.build().settings())));
+        return answers;
+    }
+
+    private List<String> events(String tenant, Window last) {
+        List<String> events = new ArrayList<>();
+        cluster.done("events", "--tenant", tenant, "--from", Instant.ofEpochSecond(beganS), "--to", Biller.end(last))
+                .forEach(event -> events.add(event.toString()));
+        return events.stream().sorted().toList();
+    }
+
+    private JsonNode usage(String tenant, long sizeS, long fromS, long toS) {
+        String path = HttpUser.usagePath(tenant, sizeS, fromS, toS);
+        TestCluster.await("no correction is under way", () -> user().statusOf(path) != 503);
+        return user().get(path);
+    }
+
+    String invoice(Window window) {
+        return usage("acme", window.sizeS(), window.startS(), window.endS())
+                .at("/adjusted_totals/0/sum")
+                .asText();
+    }
+
+    Cli restate(Window window, String version) {
+        return cluster.run("restate", "--from", Biller.start(window), "--to", Biller.end(window), "--with", version);
+    }
+
+    void send(long timeS) {
+        new Biller(cluster)
+                .backfill(TENANTS.stream()
+                        .map(tenant -> Biller.event(tenant, Instant.ofEpochSecond(timeS), 7))
+                        .toList());
+    }
+
+    Window sendAndAwaitSealed() {
+        Window small = Window.containing(SMALL_S, nowS());
+        send(small.startS() + 1);
+        user().awaitSealed(small);
+        return small;
+    }
+
+    /** Returns the event's adjustments, each as "window sum version". */
+    List<String> backfill(Window sealed) {
+        Biller biller = new Biller(cluster);
+        int before = biller.adjustments("acme").size();
+        user().backfillNew(List.of(Biller.event("acme", Biller.start(sealed), 7)));
+        biller.awaitAdjustments("acme", before + 2);
+        return biller.adjustments("acme").stream()
+                .skip(before)
+                .map(each -> each.window() + " " + each.sum() + " " + each.version())
+                .toList();
+    }
+
+    HttpUser user() {
+        return new HttpUser(cluster.api());
+    }
+
+    long nowS() {
+        return cluster.status().logTime().getEpochSecond();
+    }
+}
