@@ -29,5 +29,5 @@ Closing also falls inside a small window with rows, and inside the lateness of e
 0.4 asked operators to stop at a boundary. Now that [identities come along](identities-in-a-move.md), each page of them says how far its log has forgotten, and the restore's last slice brings the latest of those times.
 Only earlier events are refused, as the old cluster would have. The time cannot be in the first record, since logs go on forgetting while the file is written.
 
-**What is left.** Senders wait until the largest open window has sealed, up to 75 minutes with the defaults, as in 0.4. A file cannot know of a later `reopen`, which says so. A file of 0.4 has no proof, and is taken on the operator's word as before,
+**What is left.** Senders wait until the largest open window has sealed, up to 75 minutes with the defaults, as in 0.4. A later `reopen` [marks the file](last-backup-is-used-once.md). A file of 0.4 has no proof, and is taken on the operator's word as before,
 since a move is a way to upgrade.

@@ -14,6 +14,14 @@ disk: 200Gi
 storageClass: ""
 javaOptions: ""
 
+# For an archive in S3: variables such as AWS_REGION, and a Secret whose keys become variables, such as AWS_SECRET_ACCESS_KEY.
+env: {}
+envSecret: ""
+# In place of keys, an account that EKS Pod Identity knows.
+serviceAccount: ""
+# For an archive in a folder: a ReadWriteMany claim, which every node mounts at /archive.
+archiveClaim: ""
+
 # Nodes are spread evenly over at least this many zones. With 1, machines need no zone.
 zones: 3
 # The pod's label that tells a node its zone. Kubernetes sets this one from 1.35 on.

@@ -14,6 +14,9 @@ spec:
     metadata:
       labels: {{ include "switchyard.labels" . }}
     spec:
+      {{- with .Values.serviceAccount }}
+      serviceAccountName: {{ quote . }}
+      {{- end }}
       automountServiceAccountToken: false
       enableServiceLinks: false
       terminationGracePeriodSeconds: 60
@@ -58,6 +61,13 @@ spec:
             - {name: SWITCHYARD_JAVA_OPTS, value: {{ quote .Values.javaOptions }}}
             # For an archive of classes, which shortens a restart.
             - {name: CACHE_DIRECTORY, value: /var/lib/switchyard}
+            {{- range $name, $value := .Values.env }}
+            - {name: {{ quote $name }}, value: {{ quote $value }}}
+            {{- end }}
+          {{- with .Values.envSecret }}
+          envFrom:
+            - secretRef: {name: {{ quote . }}}
+          {{- end }}
           ports:
             - {name: https, containerPort: 7400}
             - {name: client, containerPort: 7401}
@@ -85,7 +95,14 @@ spec:
             - {name: secret, mountPath: /etc/switchyard, readOnly: true}
             - {name: tmp, mountPath: /tmp}
             - {name: shm, mountPath: /dev/shm}
+            {{- if .Values.archiveClaim }}
+            - {name: archive, mountPath: /archive}
+            {{- end }}
       volumes:
+        {{- with .Values.archiveClaim }}
+        - name: archive
+          persistentVolumeClaim: {claimName: {{ quote . }}}
+        {{- end }}
         - name: secret
           secret: {secretName: {{ include "switchyard.secret" . }}, defaultMode: 0440}
         - name: tmp

@@ -19,6 +19,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -111,6 +112,7 @@ class PlannedMoveTest {
                             .stderr())
                     .contains("closed");
 
+            Files.copy(last, folder.resolve("copy"));
             old.done("reopen");
             TestCluster.await("it takes events", () -> sendOne(old).contains("\"accepted\""));
         }
@@ -120,7 +122,9 @@ class PlannedMoveTest {
                             .exits(1)
                             .stderr())
                     .contains("backup --close");
-            fresh.done("restore", last, "--nothing-lost");
+            assertThat(fresh.run("restore", last, "--nothing-lost").exits(1).stderr())
+                    .contains("was reopened");
+            fresh.done("restore", folder.resolve("copy"), "--nothing-lost");
 
             Instant to = Instant.ofEpochSecond(
                     Window.containing(4, Instant.now().getEpochSecond() - 11).startS());
@@ -128,6 +132,31 @@ class PlannedMoveTest {
                             .exits(0)
                             .stdout())
                     .contains("\"acme\",\"calls\"," + accepted + ",");
+        }
+    }
+
+    @Test
+    void aLastBackupVouchesOnceAndOnlyToAClusterThatWasNeverOpen(@TempDir Path folder) throws IOException {
+        Settings settings = Settings.of(List.of(2L), 4, 1, 1, 1);
+        Path last = folder.resolve("last");
+        try (TestCluster old = TestCluster.of(3, settings).start()) {
+            old.done("backup", last, "--close");
+            old.done("reopen");
+            old.done("backup", last, "--close");
+        }
+        try (TestCluster opened = TestCluster.awaitingRestore(settings).start()) {
+            opened.done("reopen");
+            assertThat(opened.run("restore", last, "--nothing-lost").exits(1).stderr())
+                    .contains("may have counted twice");
+        }
+        try (TestCluster second = TestCluster.awaitingRestore(settings).start()) {
+            second.done("restore", last, "--nothing-lost");
+            second.done("restore", last, "--nothing-lost");
+        }
+        try (TestCluster third = TestCluster.awaitingRestore(settings).start()) {
+            assertThat(third.run("restore", last, "--nothing-lost").exits(1).stderr())
+                    .contains("has gone on from this backup");
+            third.done("restore", last);
         }
     }
 

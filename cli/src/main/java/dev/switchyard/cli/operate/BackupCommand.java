@@ -13,7 +13,10 @@ import dev.switchyard.core.backup.BackupRecord.End;
 import dev.switchyard.core.backup.BackupRecord.Start;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.control.Command.Close;
+import dev.switchyard.core.control.Command.LastBackups;
+import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -60,7 +63,8 @@ public final class BackupCommand extends ClusterCommand {
     @Option(
             names = "--allow-incomplete",
             description =
-                    "Go on although a log stays down, into a new file. A cluster that is restored from the file calls all invoices of that log's tenants incomplete.")
+                    "Go on although a log stays down, into a new file. A cluster that is restored from the file calls all invoices of that log's tenants incomplete."
+                            + " With --close, also go on although some invoices are incomplete until a `restate`.")
     private boolean allowIncomplete;
 
     private BackupParser written = new BackupParser();
@@ -100,6 +104,7 @@ public final class BackupCommand extends ClusterCommand {
             awaitClosed(api, closed -> closed.unsealed() == 0);
             leavesLate = checkLateList(api);
             start = awaitClosed(api, closed -> closed.unsealed() == 0);
+            requireClosable(start);
             save(api, start, leavesLate);
         } catch (ApiException | Failure | IOException | UncheckedIOException e) {
             throw Failure.unknown(
@@ -143,11 +148,19 @@ public final class BackupCommand extends ClusterCommand {
     }
 
     /** A closed cluster cannot finish it. */
-    private static void requireClosable(Start start) {
+    private void requireClosable(Start start) {
         if (start.unfinished().orders().stream().anyMatch(order -> order.recompute() == null)) {
             throw Failure.refused(
                     "restating has not finished for " + start.unfinished().describe()
                             + "; finish it while the cluster is open, or run `restate --abandon`");
+        }
+        Optional<Flaw> mendable = start.unfinished().flaws().stream()
+                .filter(flaw -> !flaw.inherited())
+                .findFirst();
+        if (mendable.isPresent() && !allowIncomplete) {
+            throw Failure.refused(
+                    mendable.get().describe()
+                            + ". No backup holds the events, so after a move it stays incomplete for good; --allow-incomplete accepts that");
         }
     }
 
@@ -172,6 +185,12 @@ public final class BackupCommand extends ClusterCommand {
     }
 
     private void save(ClusterApi api, Start start, boolean leavesLate) throws IOException {
+        if (BackupFile.carriesIdentities(start)
+                && start.history().newest().routing().clusterVersion() >= ClusterVersion.SECOND) {
+            connect()
+                    .execute(new LastBackups(
+                            PrivateFiles.target(file).toAbsolutePath().toString()));
+        }
         PrivateFiles.write(file, bytes -> {
             BackupWriter draft = new BackupWriter(start, bytes);
             written = draft.written;

@@ -16,6 +16,7 @@ import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.core.level.LevelDoubt;
 import dev.switchyard.core.level.LevelHistory;
+import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Durations;
@@ -75,7 +76,7 @@ public final class RestoreCommand extends ClusterCommand {
     @Option(
             names = "--nothing-lost",
             description =
-                    "The file is from `backup --close`, and the old cluster has not been opened again, so no window is incomplete.")
+                    "The file is from `backup --close`, and no cluster has taken events since, so no window is incomplete. It writes FILE.used, and refuses a file that has been used.")
     private boolean nothingLost;
 
     @Option(
@@ -97,6 +98,9 @@ public final class RestoreCommand extends ClusterCommand {
 
     /** Null for a file. See {@link ArchiveRestore.Upload}. */
     private @Nullable LongSupplier relive;
+
+    /** Null unless this is a planned move. */
+    private @Nullable LastBackup last;
 
     private boolean leavesLate;
     private boolean clocksJumped;
@@ -140,6 +144,10 @@ public final class RestoreCommand extends ClusterCommand {
 
     private void warnOfUnfinished(BackupFile backup) {
         Unfinished left = backup.start().unfinished();
+        left.flaws().stream()
+                .limit(3)
+                .forEach(flaw -> out.note("WARNING: " + new Flaw(flaw.cause(), flaw.cells(), true, null).describe()
+                        + ". Those invoices stay incomplete."));
         if (left.any()) {
             out.note("WARNING: restating had not finished for " + left.describe()
                     + ". Exports and some tenants' usage wait there until you accept that with `restate --abandon`.");
@@ -163,6 +171,12 @@ public final class RestoreCommand extends ClusterCommand {
             throw Failure.refused(
                     "the old cluster's late list had unbilled events, or could not be read, and no backup holds it;"
                             + " run `late bill` there and back up again, or add --drop-late to give them up");
+        }
+        if (nothingLost && BackupFile.carriesIdentities(backup.start())) {
+            String id = connect().status().clusterId();
+            last = new LastBackup(file, backup.start());
+            // Its founding shows only once the restore has begun, which rules out an archive.
+            last.requireUnusedBut(user -> user.id().equals(id));
         }
         // Log time lags while the new cluster is down, and this machine's clock may be wrong, so both must say so.
         Instant takenBy = backup.takenAt().minus(JUMP);
@@ -250,6 +264,9 @@ public final class RestoreCommand extends ClusterCommand {
             IdentityTrailer identities = source.equals(file) ? backup.identities() : null;
             long lastByte = (identities == null ? in.length() : identities.historyBytes()) - 1;
             RestoreProgress progress = offer(api, backup, 0, new byte[0]);
+            if (last != null) {
+                last.requireUnusedBut(heir(progress)::equals);
+            }
             while (!progress.done()) {
                 long offset = progress.offset();
                 if (offset == lastByte) {
@@ -257,6 +274,9 @@ public final class RestoreCommand extends ClusterCommand {
                     keepAsLongAs(backup.start());
                     carryIdentities(api, backup);
                     forgottenThroughS = relive == null ? forgottenThroughS : relive.getAsLong();
+                    if (last != null) {
+                        last.markRestored(heir(progress));
+                    }
                 }
                 // With no identities to wait for, senders need not wait for a long history either.
                 if (!opened && relive == null && identities == null && progress.windows() > 0) {
@@ -277,6 +297,10 @@ public final class RestoreCommand extends ClusterCommand {
                     ? Failure.unknown("the restore is part done; run it again with the same file: " + e.getMessage())
                     : e;
         }
+    }
+
+    private LastBackup.Cluster heir(RestoreProgress progress) {
+        return new LastBackup.Cluster(connect().status().clusterId(), progress.foundedS());
     }
 
     private void open(ClusterApi api) {

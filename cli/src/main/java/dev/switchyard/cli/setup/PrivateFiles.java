@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileSystemLoopException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -31,6 +32,8 @@ public final class PrivateFiles {
                             .build())
                     .build());
 
+    private static final int MOST_LINKS = 40;
+
     private PrivateFiles() {}
 
     /** What a file is to hold. */
@@ -43,7 +46,9 @@ public final class PrivateFiles {
         write(file, draft -> draft.write(text.getBytes(UTF_8)));
     }
 
-    public static void write(Path file, Content content) throws IOException {
+    /** A symbolic link stays, and its target is written. */
+    public static void write(Path name, Content content) throws IOException {
+        Path file = target(name);
         Path folder = Objects.requireNonNull(file.toAbsolutePath().getParent());
         Files.createDirectories(folder);
         Path draft = Files.createTempFile(
@@ -60,6 +65,22 @@ public final class PrivateFiles {
         } finally {
             Files.deleteIfExists(draft);
         }
+    }
+
+    /** Where symbolic links lead, also if nothing is there yet. */
+    public static Path target(Path name) throws IOException {
+        Path file = name;
+        for (int links = 0; Files.isSymbolicLink(file); links++) {
+            if (links == MOST_LINKS) {
+                throw new FileSystemLoopException(name.toString());
+            }
+            Path next = file.toAbsolutePath().resolveSibling(Files.readSymbolicLink(file));
+            // A folder that is missing may be on a disk that is not mounted, so it is not made.
+            file = Objects.requireNonNullElse(next.getParent(), next)
+                    .toRealPath()
+                    .resolve(Objects.requireNonNullElse(next.getFileName(), next));
+        }
+        return file;
     }
 
     public static void writeJson(Path file, Object value) throws IOException {

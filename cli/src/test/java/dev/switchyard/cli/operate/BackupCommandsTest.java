@@ -17,6 +17,9 @@ import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.revision.Cells;
+import dev.switchyard.core.revision.Flaw;
+import dev.switchyard.core.revision.Tenants;
 import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
@@ -142,6 +145,39 @@ class BackupCommandsTest {
                 .as(said::toString)
                 .isZero();
         assertThat(said.toString()).contains("1 log did not answer");
+    }
+
+    @Test
+    void aBackupOntoALinkIsWrittenWhereThatLeads() throws IOException {
+        Path target = Files.createDirectory(dir.resolve("safe")).resolve("history");
+        Path link = Files.createSymbolicLink(dir.resolve("link"), dir.relativize(target));
+        for (int i = 0; i < 2; i++) {
+            assertThat(run("backup", link)).as(said::toString).isZero();
+            assertThat(link).isSymbolicLink();
+            assertThat(run("restore", target, "--check")).isZero();
+        }
+    }
+
+    @Test
+    void aClusterIsNotClosedWhileARestatementCouldStillMendAnInvoice() {
+        Start sound = start(nowS - 3600, nowS);
+        Flaw flaw = new Flaw(
+                Flaw.Cause.LATE_ADDITION, Cells.of(Window.containing(60, nowS - 2000), Tenants.ALL), false, "v1");
+        Start flawed = new Start(
+                "cluster",
+                SETTINGS,
+                sound.retention(),
+                sound.history(),
+                0,
+                0,
+                new Unfinished(List.of(), List.of(flaw)));
+        node.removeContext("/v1/backup");
+        node.createContext("/v1/backup", call -> reply(call, 200, flawed));
+        node.removeContext("/v1/commands");
+
+        assertThat(run("backup", dir.resolve("last"), "--close")).isOne();
+        assertThat(said.toString()).contains("`restate`", "--allow-incomplete");
+        assertThat(dir.resolve("last")).doesNotExist();
     }
 
     @Test

@@ -9,6 +9,7 @@ import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.control.cluster.Roster.Seat;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Widths;
 import java.util.List;
@@ -17,10 +18,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Changes to nodes, tokens and retention. */
 final class ClusterRules {
+    private static final int MOST_LAST_BACKUP_CHARS = 32_768;
+
     /** A founder that first starts later may do so in an upgrade, which only the operator may finalize. */
     private static final long FOUNDING_S = 300;
 
@@ -50,8 +54,16 @@ final class ClusterRules {
             return remove(remove.node(), objection);
         } else if (command instanceof Command.ReplaceAfter after) {
             return replaceAfter(after.seconds());
-        } else if (command instanceof Command.Close || command instanceof Command.Reopen) {
-            return setClosed(command instanceof Command.Close);
+        } else if (command instanceof Command.Close) {
+            return setClosed(true);
+        } else if (command instanceof Command.LastBackups backups) {
+            if (backups.added() != null) {
+                addLastBackup(backups.added());
+            }
+            return Outcome.done(
+                    "`reopen` marks these backups as outdated", Map.of("files", state.config.lastBackups()));
+        } else if (command instanceof Command.Reopen reopen) {
+            return reopen(Objects.requireNonNullElse(reopen.givenUp(), List.of()));
         } else if (command instanceof Command.OpenRestored) {
             Routing routing = state.timeline.routing();
             return setClosed(routing.closed() && !routing.neverOpened());
@@ -122,6 +134,32 @@ final class ClusterRules {
             state.note(actor, "widen", detail, state.timeline.routing().newestNumber());
         }
         return Outcome.done(detail, Map.of("wide_buckets", after.ever().size()));
+    }
+
+    private void addLastBackup(String file) {
+        Routing routing = state.timeline.routing();
+        Refusal.unless(routing.clusterVersion() >= ClusterVersion.SECOND, "first run `switchyard upgrade finalize`");
+        Refusal.unless(routing.closed() && !routing.neverOpened(), "the cluster is not closed for a planned move");
+        List<String> files = Stream.concat(state.config.lastBackups().stream(), Stream.of(file))
+                .distinct()
+                .toList();
+        Refusal.unless(
+                files.stream().mapToInt(String::length).sum() <= MOST_LAST_BACKUP_CHARS,
+                "the closed cluster has too many backups to keep track of; use the name of an earlier one");
+        state.config = state.config.withLastBackups(files);
+    }
+
+    private Outcome reopen(List<String> givenUp) {
+        Refusal.unless(
+                !state.timeline.routing().neverOpened() || !Past.NONE.equals(state.config.past()),
+                "a restore has begun, and opens the cluster as soon as no resend can count twice; run it again, or found another cluster");
+        List<String> files = state.config.lastBackups();
+        Refusal.unless(
+                givenUp.containsAll(files),
+                "--nothing-lost would still believe " + String.join(" and ", files)
+                        + "; `switchyard reopen` sees to that");
+        state.config = files.isEmpty() ? state.config : state.config.withLastBackups(List.of());
+        return setClosed(false);
     }
 
     private Outcome setClosed(boolean closed) {

@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.ConfirmTime.class, name = "confirm_time"),
     @JsonSubTypes.Type(value = Command.Close.class, name = "close"),
     @JsonSubTypes.Type(value = Command.Reopen.class, name = "reopen"),
+    @JsonSubTypes.Type(value = Command.LastBackups.class, name = "last_backups"),
     @JsonSubTypes.Type(value = Command.Widen.class, name = "widen"),
     @JsonSubTypes.Type(value = Command.OpenRestored.class, name = "open_restored"),
     @JsonSubTypes.Type(value = Command.SkipPast.class, name = "skip_past"),
@@ -226,7 +227,15 @@ public sealed interface Command {
     /** Has the logs take no more events, so that a backup can hold them all. Reads go on. */
     record Close() implements Command {}
 
-    record Reopen() implements Command {}
+    /** Replies with the {@linkplain Config#lastBackups last backups}, after adding one if it is named. */
+    record LastBackups(@Nullable String added) implements Command {}
+
+    /** @param givenUp the {@linkplain Config#lastBackups last backups} that have been marked as outdated, or deleted */
+    record Reopen(@Nullable List<String> givenUp) implements Command {
+        public Reopen() {
+            this(null);
+        }
+    }
 
     /** Opens a cluster that has been closed since its founding. A restore that is run again must not undo a later {@link Close}. */
     record OpenRestored() implements Command {}

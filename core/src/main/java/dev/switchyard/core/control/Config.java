@@ -1,5 +1,6 @@
 package dev.switchyard.core.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.worker.Build;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param lateUses by id, the builds that have used an event after {@code process} returned. No node runs them any more.
  * @param keptBuilds by the id that the ledger knows, those that have restated windows; see also {@link Build#lastId}
  * @param past null unless a restore has begun
+ * @param lastBackups the paths of the backups that say that the cluster has taken its last event
  */
 public record Config(
         long revision,
@@ -31,7 +33,8 @@ public record Config(
         Map<String, Grant> tokens,
         Map<String, WorkerReport.Stuck> lateUses,
         Map<String, Build> keptBuilds,
-        @Nullable Past past) {
+        @Nullable Past past,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> lastBackups) {
     static final String FIRST_VERSION = "v1";
     private static final String FIRST_BUILD = Build.id(FIRST_VERSION, 0);
 
@@ -39,6 +42,7 @@ public record Config(
     public Config {
         lateUses = Objects.requireNonNullElse(lateUses, Map.of());
         keptBuilds = Objects.requireNonNullElse(keptBuilds, Map.of());
+        lastBackups = Objects.requireNonNullElse(lastBackups, List.of());
     }
 
     public static Config founding(Charter charter) {
@@ -52,7 +56,8 @@ public record Config(
                 Map.of(charter.operatorTokenHash(), new Grant("operator", Grant.Role.OPERATE, null)),
                 Map.of(),
                 Map.of(),
-                null);
+                null,
+                List.of());
     }
 
     /** What workers should run, by version. */
@@ -110,18 +115,26 @@ public record Config(
         versions.forEach(version -> byName.put(version.name(), version));
         byName.put(changed.name(), changed);
         return new Config(
-                revision + 1, List.copyOf(byName.values()), ramp, retention, tokens, lateUses, keptBuilds, past);
+                revision + 1,
+                List.copyOf(byName.values()),
+                ramp,
+                retention,
+                tokens,
+                lateUses,
+                keptBuilds,
+                past,
+                lastBackups);
     }
 
     Config withoutVersion(String name) {
         List<JobVersion> rest = versions.stream()
                 .filter(version -> !version.name().equals(name))
                 .toList();
-        return new Config(revision + 1, rest, ramp, retention, tokens, lateUses, keptBuilds, past);
+        return new Config(revision + 1, rest, ramp, retention, tokens, lateUses, keptBuilds, past, lastBackups);
     }
 
     Config withRamp(Ramp changed) {
-        return new Config(revision + 1, versions, changed, retention, tokens, lateUses, keptBuilds, past);
+        return new Config(revision + 1, versions, changed, retention, tokens, lateUses, keptBuilds, past, lastBackups);
     }
 
     /** Voids the records that were prepared before a change to the timeline. */
@@ -130,23 +143,27 @@ public record Config(
     }
 
     Config withRetention(Retention changed) {
-        return new Config(revision + 1, versions, ramp, changed, tokens, lateUses, keptBuilds, past);
+        return new Config(revision + 1, versions, ramp, changed, tokens, lateUses, keptBuilds, past, lastBackups);
     }
 
     Config withLateUse(String build, WorkerReport.Stuck use) {
         Map<String, WorkerReport.Stuck> byBuild = new TreeMap<>(lateUses);
         byBuild.put(build, use);
-        return new Config(revision + 1, versions, ramp, retention, tokens, byBuild, keptBuilds, past);
+        return new Config(revision + 1, versions, ramp, retention, tokens, byBuild, keptBuilds, past, lastBackups);
     }
 
     Config withKept(String id, Build build) {
         Map<String, Build> kept = new TreeMap<>(keptBuilds);
         kept.put(id, build);
-        return new Config(revision + 1, versions, ramp, retention, tokens, lateUses, kept, past);
+        return new Config(revision + 1, versions, ramp, retention, tokens, lateUses, kept, past, lastBackups);
     }
 
     Config withPast(Past changed) {
-        return new Config(revision + 1, versions, ramp, retention, tokens, lateUses, keptBuilds, changed);
+        return new Config(revision + 1, versions, ramp, retention, tokens, lateUses, keptBuilds, changed, lastBackups);
+    }
+
+    Config withLastBackups(List<String> files) {
+        return new Config(revision + 1, versions, ramp, retention, tokens, lateUses, keptBuilds, past, files);
     }
 
     /** Builds are named by revisions, so those go on from the higher. */
@@ -159,15 +176,17 @@ public record Config(
                 tokens,
                 jobs.lateUses(),
                 jobs.keptBuilds(),
-                past);
+                past,
+                lastBackups);
     }
 
     Config withTokens(Map<String, Grant> changed) {
-        return new Config(revision + 1, versions, ramp, retention, changed, lateUses, keptBuilds, past);
+        return new Config(revision + 1, versions, ramp, retention, changed, lateUses, keptBuilds, past, lastBackups);
     }
 
     /** At the same revision, for a {@link ConfigPatch}. */
     Config holding(List<JobVersion> otherVersions, Map<String, Grant> otherTokens, Map<String, Build> otherKept) {
-        return new Config(revision, otherVersions, ramp, retention, otherTokens, lateUses, otherKept, past);
+        return new Config(
+                revision, otherVersions, ramp, retention, otherTokens, lateUses, otherKept, past, lastBackups);
     }
 }

@@ -72,6 +72,7 @@ public record Precedence(Map<String, Long> revisions) {
                 || command instanceof Command.DeclareCurrent
                 || command instanceof Command.FinalizeUpgrade
                 || command instanceof Command.OpenRestored
+                || command instanceof Command.LastBackups
                 || command instanceof Command.OfRestore
                 || command instanceof Command.Widen
                 || command instanceof Command.ConfirmTime) {

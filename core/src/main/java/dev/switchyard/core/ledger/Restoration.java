@@ -424,7 +424,7 @@ final class Restoration {
         }
     }
 
-    private static void requireProof(Start start) {
+    private void requireProof(Start start) {
         Integer logsAhead = start.logsAhead();
         if (logsAhead == null) {
             throw new MalformedException("--nothing-lost needs proof that the backup holds every accepted event,"
@@ -435,6 +435,12 @@ final class Restoration {
             throw new MalformedException(
                     "--nothing-lost needs a backup that closed the old cluster, which could otherwise"
                             + " have accepted events since; take one with `backup --close`, or restore without --nothing-lost");
+        }
+        Routing own = progress.routing();
+        if (start.closed() != null && own.clusterVersion() >= ClusterVersion.SECOND && !own.neverOpened()) {
+            throw new MalformedException(
+                    "--nothing-lost cannot be true: this cluster was opened before it had the old one's"
+                            + " identities, so a resend may have counted twice; restore without --nothing-lost");
         }
         if (logsAhead > 0) {
             throw new MalformedException("--nothing-lost cannot be true: when the backup was taken, " + logsAhead

@@ -8,6 +8,7 @@ import dev.switchyard.core.refusal.ListEnds;
 import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import java.util.function.LongSupplier;
 
@@ -114,7 +115,10 @@ public final class LogReader {
             timeS = tickS;
         }
         if (advance.ticksS().length > 0) {
-            served++;
+            // Senders hold their events while the cluster is closed, as in an outage.
+            if (!routing.closed() || routing.clusterVersion() < ClusterVersion.SECOND) {
+                served++;
+            }
             routing = routing.prunedAt(timeS, settings);
         }
     }

@@ -8,6 +8,7 @@ import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
@@ -28,7 +29,7 @@ import java.util.stream.Stream;
  * reads the committed logs. It borrows their decoders, and has its own rules for what they mean.
  */
 public final class AcceptedEvents {
-    /** {@code served} counts the partition's batches with ticks so far, which leaves out jumps and backlogs. */
+    /** {@code served} counts the partition's batches with ticks so far, which leaves out jumps, backlogs and closed time. */
     record Acceptance(Usage event, int partition, long loggedAtS, long served, boolean backfilled, Widths widths) {}
 
     record Backfilled(Usage event, int partition, long serial, int place) {}
@@ -41,6 +42,7 @@ public final class AcceptedEvents {
         long nextBatch;
         long timeS;
         long served;
+        boolean resting;
         int backfills;
         int logs;
         Widths widths = Widths.NONE;
@@ -76,6 +78,7 @@ public final class AcceptedEvents {
         Partition parent = partitions.get(number);
         for (Epoch epoch : advance.epochs()) {
             parent.widths = epoch.partitioner(settings).widths();
+            parent.resting = epoch.closed() && epoch.clusterVersion() >= ClusterVersion.SECOND;
             LogCount split = epoch.logs();
             if (split != null && split.logs() > parent.logs) {
                 parent.logs = split.logs();
@@ -111,7 +114,7 @@ public final class AcceptedEvents {
                     partition.flushedAtS.add(advance.lastS());
                 }
                 partition.timeS = advance.lastS();
-                partition.served++;
+                partition.served += partition.resting ? 0 : 1;
                 partition.backfills = 0;
             }
         }

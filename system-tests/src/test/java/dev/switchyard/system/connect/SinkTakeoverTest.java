@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.system.TestCluster;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -77,8 +79,9 @@ class SinkTakeoverTest {
         }
     }
 
-    private void backUpAll(TestCluster cluster, String name) {
-        cluster.done("backup", folder.resolve(name), "--close");
+    private void backUpAll(TestCluster cluster, String name) throws IOException {
+        cluster.done("backup", folder.resolve(name + "-original"), "--close");
+        Files.copy(folder.resolve(name + "-original"), folder.resolve(name));
         cluster.done("reopen");
     }
 

@@ -12,6 +12,7 @@ import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -172,6 +173,14 @@ class RememberTest {
                 Json.MAPPER.readValue("{\"log_s\": 600, \"windows_s\": {}, \"remember_s\": 86400}", Retention.class);
         Config old = rig.state.config;
         rig.state.config = new Config(
-                old.revision(), old.versions(), old.ramp(), stored, old.tokens(), old.lateUses(), Map.of(), null);
+                old.revision(),
+                old.versions(),
+                old.ramp(),
+                stored,
+                old.tokens(),
+                old.lateUses(),
+                Map.of(),
+                null,
+                List.of());
     }
 }

@@ -1,0 +1,73 @@
+package dev.switchyard.cli.operate;
+
+import dev.switchyard.cli.Failure;
+import dev.switchyard.cli.setup.PrivateFiles;
+import dev.switchyard.core.backup.BackupRecord.Start;
+import dev.switchyard.core.timeline.Epoch;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A closed cluster's backup holds every event only until some cluster goes on from it: the old one by {@code reopen}, or a new one
+ * by {@code restore}. Either first says so in a file beside it.
+ */
+final class LastBackup {
+    /** One that is founded again from its charter keeps its id. */
+    record Cluster(String id, long foundedS) {}
+
+    /** It names the closing, so it also holds for a backup that is taken again into the same file. */
+    private record Use(Cluster closed, long lastOpenEpoch, Cluster by) {}
+
+    private final Path mark;
+    private final Cluster closed;
+    private final long lastOpenEpoch;
+
+    LastBackup(Path file, Start start) throws IOException {
+        mark = Path.of(PrivateFiles.target(file) + ".used");
+        closed = new Cluster(start.clusterId(), start.history().foundedS());
+        lastOpenEpoch = start.history().newest().routing().epochs().stream()
+                .filter(epoch -> !epoch.closed())
+                .mapToLong(Epoch::number)
+                .max()
+                .orElse(0);
+    }
+
+    void requireUnusedBut(Predicate<Cluster> heir) throws IOException {
+        Cluster user = user();
+        if (closed.equals(user)) {
+            throw Failure.refused("--nothing-lost cannot be true: the old cluster was reopened after this backup;"
+                    + " run `backup --close` there again, or restore without --nothing-lost");
+        }
+        if (user != null && !heir.test(user)) {
+            throw Failure.refused(
+                    ("--nothing-lost cannot be true: the cluster %s, founded at %s, has gone on from this backup."
+                                    + " Restore that one's backup, or this without --nothing-lost. If it never accepted an event, delete %s")
+                            .formatted(user.id, Instant.ofEpochSecond(user.foundedS), mark));
+        }
+    }
+
+    private @Nullable Cluster user() throws IOException {
+        if (Files.notExists(mark)) {
+            return null;
+        }
+        Use use = PrivateFiles.readJson(mark, Use.class);
+        return closed.equals(use.closed) && use.lastOpenEpoch >= lastOpenEpoch ? use.by : null;
+    }
+
+    void markReopened() throws IOException {
+        PrivateFiles.writeJson(mark, new Use(closed, lastOpenEpoch, closed));
+    }
+
+    void markRestored(Cluster heir) throws IOException {
+        requireUnusedBut(heir::equals);
+        try {
+            PrivateFiles.writeJson(mark, new Use(closed, lastOpenEpoch, heir));
+        } catch (IOException e) {
+            throw Failure.unknown("cannot write " + mark + ", which keeps the backup from being used twice: " + e);
+        }
+    }
+}
