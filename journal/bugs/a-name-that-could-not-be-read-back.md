@@ -14,4 +14,4 @@ half a pair through; that was not tried on a cluster. Control's other keys are n
 **How it was found.** A throwaway program made random values of 235 records of `core` and `protocol`, and read their JSON back. Names of fields were the only
 failure that a user can cause. It could not make records that hold bytes or `Widths`.
 
-**Not done.** The leader could decode each decision before it proposes it, which would cover the whole kind.
+**Since.** The leader [reads each decision back](BK45-decision-that-cannot-be-read-back.md) before it proposes it.

@@ -12,6 +12,7 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -147,6 +148,40 @@ public final class ControlState {
     /** With other rules, since a test needs one that is faulty. */
     public @Nullable Decision decide(
             Decision.Basis basis, List<Change> changes, BiConsumer<ControlState, Change> rules) {
+        try {
+            return checked(basis, changes, rules);
+        } catch (Refusal ofSome) {
+            return decideAroundFaults(basis, changes, rules);
+        }
+    }
+
+    /** To throw would stop this leader, and then each one that is asked next. Nor may a faulty change hold up a rollback. */
+    private Decision decideAroundFaults(
+            Decision.Basis basis, List<Change> changes, BiConsumer<ControlState, Change> rules) {
+        Map<Change, String> faults = new HashMap<>();
+        BiConsumer<ControlState, Change> sparing = (draft, change) -> {
+            String fault = faults.get(change);
+            if (fault == null) {
+                rules.accept(draft, change);
+            } else {
+                new Rules(draft).fail(change, fault);
+            }
+        };
+        for (int count = 1; count <= changes.size(); count++) {
+            try {
+                checked(basis, changes.subList(0, count), sparing);
+            } catch (Refusal ofLast) {
+                faults.put(changes.get(count - 1), ofLast.reason());
+            }
+        }
+        ControlState spared = after(basis);
+        changes.forEach(change -> sparing.accept(spared, change));
+        return spared.differenceFrom(after(basis), basis);
+    }
+
+    /** Throws a {@link Refusal} unless a replica can read the decision, and comes by it to the state that the rules made. */
+    private @Nullable Decision checked(
+            Decision.Basis basis, List<Change> changes, BiConsumer<ControlState, Change> rules) {
         ControlState draft = after(basis);
         changes.forEach(change -> rules.accept(draft, change));
         ControlState replica = after(basis);
@@ -154,16 +189,21 @@ public final class ControlState {
             return null;
         }
         Decision decision = draft.differenceFrom(replica, basis);
+        Refusal.unless(canReadBack(decision), "its decision could not be read back");
         replica.replay(decision);
         draft.decisions++;
         draft.trimTrail();
-        if (draft.contents().equals(replica.contents())) {
-            return decision;
+        Refusal.unless(draft.contents().equals(replica.contents()), "its rule changes what a decision does not carry");
+        return decision;
+    }
+
+    private boolean canReadBack(Decision decision) {
+        try {
+            after(decision.basis()).replay(ControlEntry.read(new Decoder(decision.encode())));
+            return true;
+        } catch (RuntimeException unreadable) {
+            return false;
         }
-        // To throw would stop this leader, and then each one that is asked next.
-        ControlState failed = after(basis);
-        changes.forEach(change -> new Rules(failed).fail(change, "its rule changes what a decision does not carry"));
-        return failed.differenceFrom(after(basis), basis);
     }
 
     private ControlState after(Decision.Basis basis) {

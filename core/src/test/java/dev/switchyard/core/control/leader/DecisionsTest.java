@@ -10,6 +10,7 @@ import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Decision;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -18,6 +19,7 @@ import dev.switchyard.protocol.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Control logs what its rules decided, and not what they were asked. */
@@ -124,6 +126,26 @@ class DecisionsTest {
         }
         rig.done(new Command.Deploy("v3", null, Map.of("long", "x".repeat(50_000))));
         assertThat(text(decisionOn(STEP))).doesNotContain(Tokens.hash("t7"), "xxx");
+    }
+
+    /** It goes past the check of commands, which knows this one text that cannot be read back. */
+    @Test
+    void aChangeThatCouldNotBeReadBackIsRefusedAndThoseBesideItTakeEffect() {
+        Command unreadable = new Command.Deploy("v3", null, Map.of("a".repeat(60_000), "1"));
+        List<Change> changes = Stream.of(
+                        new Request("bad", "ana", unreadable),
+                        new Request(
+                                "good", "ana", new Command.CreateToken("ops", Tokens.hash("t"), Grant.Role.READ, null)))
+                .<Change>map(request -> new Change.Order(
+                        request, rig.state.config().revision(), null, null, null, false, List.of(), List.of()))
+                .toList();
+        Decision.Basis basis = new Decision.Basis(rig.state.decisions(), rig.state.timeS(), List.of());
+
+        replay(rig.state.decide(basis, changes).encode());
+
+        assertThat(rig.state.answer("bad").message()).contains("could not be read back");
+        assertThat(rig.state.config().version("v3")).isNull();
+        assertThat(rig.state.config().tokens().values()).extracting(Grant::name).contains("ops");
     }
 
     private Bytes decisionOn(Command command) {
