@@ -8,10 +8,12 @@ import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.http.Access;
+import dev.switchyard.server.http.PageTurns;
 import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ledger.LedgerClient;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
@@ -24,9 +26,13 @@ import java.util.stream.Stream;
 
 /** What the ledger knows across windows: the feed of changes, shadow comparisons, and its newest windows. */
 final class LedgerRoutes {
+    /** A page of so few changes needs no turn. */
+    private static final int USUAL_CHANGES = 100;
+
     private final LedgerClient ledger;
     private final ClusterLink link;
     private final Executor renderers;
+    private final PageTurns turns = new PageTurns();
 
     private record Changes(List<Change> changes, long next) {}
 
@@ -46,7 +52,7 @@ final class LedgerRoutes {
     List<Route> routes() {
         return List.of(
                 Route.get("/v1/changes", Access.READ, this::changes).withQuery("after", "limit", "wait"),
-                Route.get("/v1/comparisons", Access.READ_ALL, this::comparisons)
+                Route.get("/v1/comparisons", Access.READ_ALL, request -> turns.run(request, () -> comparisons(request)))
                         .withQuery("version", "meter", "tenant"),
                 Route.get(
                         "/v1/ledger",
@@ -56,8 +62,15 @@ final class LedgerRoutes {
 
     private CompletableFuture<Response> changes(Request request) {
         long after = request.number("after", 0, Long.MAX_VALUE, 0);
-        int limit = (int) request.number("limit", 1, 10_000, 100);
-        return ledger.changes(after, limit, request.waitTime())
+        int limit = (int) request.number("limit", 1, 10_000, USUAL_CHANGES);
+        return limit <= USUAL_CHANGES
+                ? changes(after, limit, request.waitTime())
+                : turns.afterNews(
+                        request, wait -> ledger.changes(after, 1, wait), () -> changes(after, limit, Duration.ZERO));
+    }
+
+    private CompletableFuture<Response> changes(long after, int limit, Duration wait) {
+        return ledger.changes(after, limit, wait)
                 .thenApplyAsync(
                         headers -> {
                             long next = headers.isEmpty()

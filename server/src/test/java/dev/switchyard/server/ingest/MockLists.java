@@ -25,6 +25,9 @@ final class MockLists implements LedLists {
     /** Whether the lists cannot be read, as when a leader has just lost its place. */
     volatile boolean away;
 
+    /** Reads wait for it. */
+    volatile CompletableFuture<Void> readable = CompletableFuture.completedFuture(null);
+
     MockLists(Path folder, int logs) throws IOException {
         while (views.size() < 2 * logs) { // With those that a split would add.
             ReplicaLists lists =
@@ -37,7 +40,7 @@ final class MockLists implements LedLists {
     public synchronized CompletableFuture<ReplicaLists.View> listsOf(int log) {
         return away
                 ? CompletableFuture.failedFuture(new IllegalStateException("away"))
-                : CompletableFuture.completedFuture(views.get(log));
+                : CompletableFuture.completedFuture(views.get(log)).thenCombine(readable, (view, now) -> view);
     }
 
     @Override

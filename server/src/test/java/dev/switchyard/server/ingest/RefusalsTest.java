@@ -1,6 +1,7 @@
 package dev.switchyard.server.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.switchyard.client.BatchResult;
@@ -9,6 +10,7 @@ import dev.switchyard.client.SwitchyardClient;
 import dev.switchyard.client.UsageEvent;
 import dev.switchyard.client.api.LateEvents;
 import dev.switchyard.client.api.RefusedEvents;
+import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.refusal.RefusalList;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
@@ -20,7 +22,12 @@ import dev.switchyard.protocol.Widths;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
 import dev.switchyard.protocol.cloudevents.DecodedEvents;
 import dev.switchyard.routing.PartitionIngress;
+import dev.switchyard.server.http.Request;
+import dev.switchyard.server.http.Response;
+import dev.switchyard.server.http.Route;
+import dev.switchyard.server.ingest.refused.RefusalRoutes;
 import dev.switchyard.storage.Folders;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -29,6 +36,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,6 +73,30 @@ class RefusalsTest extends IngestFixture {
                         tuple("id-1", result.problem(1)),
                         tuple("id-2", result.problem(2)),
                         tuple("id-3", result.problem(3)));
+    }
+
+    /** A read looks at its cursor just before it fetches, so a wrong one shows when its turn has come. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aTokensThirdReadOfAListWaitsForItsTurn(int list) {
+        Route.Handler route =
+                RefusalRoutes.of(first.ingest.refusals()).get(list).handler();
+        cluster.lists.readable = new CompletableFuture<>();
+
+        List<CompletableFuture<Response>> replies = Stream.<Map<String, String>>of(
+                        Map.of(), Map.of(), Map.of("after", "wrong"))
+                .map(query -> route.handle(new Request(
+                        new Grant("portal", Grant.Role.READ, null),
+                        query,
+                        EmptyHttpHeaders.INSTANCE,
+                        Bytes.EMPTY,
+                        Runnable::run)))
+                .toList();
+
+        assertThat(replies).noneMatch(CompletableFuture::isDone);
+        cluster.lists.readable.complete(null);
+        assertThat(replies.subList(0, 2)).allMatch(reply -> reply.join().status() == 200);
+        assertThatThrownBy(replies.get(2)::join).hasMessageContaining("'after' must be");
     }
 
     @Test

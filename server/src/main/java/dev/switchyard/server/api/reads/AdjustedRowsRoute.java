@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * form. Unlike JSON, that merges for every aggregate.
  */
 public final class AdjustedRowsRoute {
-    /** Its restated rows are held whole, so a reply covers a sixteenth of a window at most. */
+    /** A reply covers a sixteenth of a window at most. */
     private static final int MAX_BUCKETS = 256;
 
     private static final int MAX_WINDOWS = 256;
@@ -122,15 +122,14 @@ public final class AdjustedRowsRoute {
         CompletableFuture<Tiling> tiled = incomplete
                 ? partlyRestored.tile(List.of(all))
                 : CompletableFuture.completedFuture(Tiling.of(List.of(all)));
-        return tiled.thenCompose(tiling -> SpanAdjustments.survey(
-                        ledger::adjustmentsOf,
+        return tiled.thenCompose(tiling -> reads.answer(
+                request,
+                levels,
+                () -> new AdjustedSumQuery(
                         tiling,
                         rows,
-                        throughPosition,
-                        () -> new Problem(413, "too many restated rows: ask for fewer buckets or windows"))
-                .thenCompose(found -> reads.answer(
-                        request,
-                        levels,
-                        () -> new AdjustedSumQuery(tiling, rows, mostBytes, incomplete, found, found.newRows()))));
+                        mostBytes,
+                        incomplete,
+                        new SpanAdjustments(ledger::adjustmentsOf, tiling, rows, throughPosition))));
     }
 }

@@ -24,12 +24,7 @@ import java.util.concurrent.Executor;
  * @param mostBytes what its reader has room for
  */
 record AdjustedSumQuery(
-        Tiling tiling,
-        Selection rows,
-        long mostBytes,
-        boolean incompleteWanted,
-        SpanAdjustments adjustments,
-        AdjustedRows adjusted)
+        Tiling tiling, Selection rows, long mostBytes, boolean incompleteWanted, SpanAdjustments adjustments)
         implements RowReads.Query {
 
     @Override
@@ -61,17 +56,17 @@ record AdjustedSumQuery(
 
     @Override
     public void sort(int window, Bytes block, RowSorter sorter) {
-        sorter.add(0, adjusted.pass(tiling.window(window), LevelTotals.counted(block)));
+        sorter.add(0, adjustments.pass(tiling.window(window), LevelTotals.counted(block)));
     }
 
     @Override
     public CompletableFuture<Void> sortRest(RowSorter sorter, Executor threads) {
-        return adjustments.pour(adjusted, block -> sorter.add(0, block), threads);
+        return adjustments.pour(block -> sorter.add(0, block), threads);
     }
 
     @Override
-    public boolean isLarge() {
-        return adjustments.areMany();
+    public CompletableFuture<Void> prepare(RowReads.Turn turn) {
+        return adjustments.survey(turn);
     }
 
     @Override

@@ -78,8 +78,8 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
     }
 
     @Override
-    public boolean isLarge() {
-        return totals.adjustments().areMany();
+    public CompletableFuture<Void> prepare(RowReads.Turn turn) {
+        return totals.adjustments().survey(turn);
     }
 
     @Override

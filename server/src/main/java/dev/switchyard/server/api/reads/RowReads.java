@@ -46,8 +46,16 @@ public final class RowReads implements AutoCloseable {
     private static final int WINDOW_BYTES = 400;
     private static final int TINY_READ_BYTES = 24 * 1024;
 
-    /** What to read, and how to spell it. */
+    /** @param scratch for the query's own use, until its {@link Query#sortRest} has ended */
+    public record Turn(boolean large, RowSorter scratch) {}
+
+    /** What to read, and how to spell it. It fetches nothing before its turn, since many may be waiting. */
     public interface Query {
+        /** The first step of its turn. In a small one it may fail with {@link RowSink.TooLarge}. */
+        default CompletableFuture<Void> prepare(Turn turn) {
+            return CompletableFuture.completedFuture(null);
+        }
+
         /** Their windows are numbered from 0, through all of them. */
         List<WindowRun> runs();
 
@@ -59,11 +67,6 @@ public final class RowReads implements AutoCloseable {
         /** Files whatever must follow the windows' blocks. */
         default CompletableFuture<Void> sortRest(RowSorter sorter, Executor threads) {
             return CompletableFuture.completedFuture(null);
-        }
-
-        /** Whether that is too much for a small read. */
-        default boolean isLarge() {
-            return false;
         }
 
         /** The reply's body in parts, none of them empty, and each good until the next but one is made. It may throw a {@link Problem} instead. */
@@ -177,7 +180,7 @@ public final class RowReads implements AutoCloseable {
             Request request, @Nullable WantedLevels wanted, Supplier<Query> queries) {
         String reader = request.grant().name();
         Query query = queries.get();
-        if (query.rows().tenant() == null || query.isLarge()) {
+        if (query.rows().tenant() == null) {
             return inLargeTurn(reader, query, wanted);
         }
         return inSmallTurn(request, () -> read(reader, query, wanted, RowSink.PAGE_BYTES, renderers.prompt()))
@@ -196,6 +199,15 @@ public final class RowReads implements AutoCloseable {
     }
 
     private CompletableFuture<Response> read(
+            String reader, Query query, @Nullable WantedLevels wanted, long limitBytes, Executor threads) {
+        boolean isLarge = limitBytes > RowSink.PAGE_BYTES;
+        RowSorter scratch = new RowSorter(files, isLarge);
+        return query.prepare(new Turn(isLarge, scratch))
+                .thenCompose(prepared -> readPrepared(reader, query, wanted, limitBytes, threads))
+                .whenComplete((response, failure) -> scratch.close());
+    }
+
+    private CompletableFuture<Response> readPrepared(
             String reader, Query query, @Nullable WantedLevels wanted, long limitBytes, Executor threads) {
         RowSorter sorter = new RowSorter(files, limitBytes > RowSink.PAGE_BYTES);
         LevelNotes notes = new LevelNotes();

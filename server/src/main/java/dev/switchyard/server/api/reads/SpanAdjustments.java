@@ -5,42 +5,42 @@ import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.rows.LevelTotals;
 import dev.switchyard.core.rows.RowReader;
-import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
-import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.server.ledger.Tiling;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The adjustments of one read, as of one position. They may be too many to hold, so a first pass only notes the rows that
- * they replace, and a second one adds them. A few are kept from the first.
+ * The adjustments of one try at a read, as of one position. They may be too many to hold, so a first pass only notes where
+ * they replace rows, and a second one adds them. A few are kept from the first.
  */
 final class SpanAdjustments {
     private static final int MOST_KEPT_BYTES = 2 << 20;
-    private static final int MOST_REPLACED_BYTES = 24 << 20;
 
     private final Function<AdjustmentSpan, CompletableFuture<AdjustmentSpan.Page>> ledger;
     private final Tiling tiling;
     private final Selection rows;
 
-    private final Map<Window, RowTable> replaced = new TreeMap<>();
     private final List<AdjustmentBlock> kept = new ArrayList<>();
     private long throughPosition;
     private long bytes;
-    private long replacedBytes;
+    private @Nullable AdjustedRows adjusted;
 
-    private SpanAdjustments(
+    /**
+     * @param ledger gives a span's first page
+     * @param throughPosition {@link Long#MAX_VALUE} for all that there are at the first page
+     */
+    SpanAdjustments(
             Function<AdjustmentSpan, CompletableFuture<AdjustmentSpan.Page>> ledger,
             Tiling tiling,
             Selection rows,
@@ -51,21 +51,12 @@ final class SpanAdjustments {
         this.rows = rows;
     }
 
-    /**
-     * @param ledger gives a span's first page
-     * @param throughPosition {@link Long#MAX_VALUE} for all that there are at the first page
-     */
-    static CompletableFuture<SpanAdjustments> survey(
-            Function<AdjustmentSpan, CompletableFuture<AdjustmentSpan.Page>> ledger,
-            Tiling tiling,
-            Selection rows,
-            long throughPosition,
-            Supplier<Problem> tooManyReplaced) {
-        SpanAdjustments found = new SpanAdjustments(ledger, tiling, rows, throughPosition);
+    /** Comes first. In a small turn, it fails with {@link RowSink.TooLarge} if they are too many to keep. */
+    CompletableFuture<Void> survey(RowReads.Turn turn) {
+        adjusted = new AdjustedRows(turn.scratch());
         return throughPosition == 0
-                ? CompletableFuture.completedFuture(found)
-                : found.fetch(block -> found.note(counted(block), tooManyReplaced), Runnable::run)
-                        .thenApply(done -> found);
+                ? CompletableFuture.completedFuture(null)
+                : fetch(block -> note(counted(block), turn), Runnable::run);
     }
 
     /** Shows the visitor each block once, with its levels' changes, which a survey only counts. */
@@ -85,47 +76,50 @@ final class SpanAdjustments {
         return block.narrowedTo(LevelTotals.counted(block.rows()));
     }
 
-    private void note(AdjustmentBlock block, Supplier<Problem> tooManyReplaced) {
+    private void note(AdjustmentBlock block, RowReads.Turn turn) {
         for (RowReader row = new RowReader(block.rows()); row.next(); ) {
             if (row.state().replaces()) {
-                RowTable ofWindow = replaced.computeIfAbsent(block.window(), first -> new RowTable());
-                replacedBytes +=
-                        ofWindow.hasSeriesOf(row) ? 0 : row.seriesBytes().length();
-                ofWindow.add(row);
+                adjusted().noteReplaced(block.window());
             }
         }
-        if (replacedBytes > MOST_REPLACED_BYTES) {
-            throw tooManyReplaced.get();
-        }
         bytes += block.bytes();
-        if (areMany()) {
+        if (!areMany()) {
+            kept.add(block);
+        } else if (turn.large()) {
             kept.clear();
         } else {
-            kept.add(block);
+            throw new RowSink.TooLarge();
         }
     }
 
-    boolean areMany() {
+    private boolean areMany() {
         return bytes > MOST_KEPT_BYTES;
+    }
+
+    private AdjustedRows adjusted() {
+        return Objects.requireNonNull(adjusted, "the survey comes first");
     }
 
     /** Those in which some row is replaced, in order. */
     Set<Window> replacedWindows() {
-        return replaced.keySet();
+        return adjusted().replacedWindows();
     }
 
-    /** For one try at a reply. */
-    AdjustedRows newRows() {
-        return new AdjustedRows(replaced);
+    /** Takes one of a window's own blocks, and returns the rows that need not wait for {@link #pour}. */
+    Bytes pass(Window window, Bytes block) {
+        return adjusted().pass(window, block);
     }
 
     /** Call it once the windows' own blocks have passed. It gives all that their sum still lacks. */
-    CompletableFuture<Void> pour(AdjustedRows windows, Consumer<Bytes> blocks, Executor threads) {
-        Consumer<AdjustmentBlock> add = block ->
-                blocks.accept(windows.pass(block.window(), counted(block).rows()));
+    CompletableFuture<Void> pour(Consumer<Bytes> blocks, Executor threads) {
+        Consumer<AdjustmentBlock> add =
+                block -> blocks.accept(pass(block.window(), counted(block).rows()));
         CompletableFuture<Void> added =
                 areMany() ? fetch(add, threads) : CompletableFuture.runAsync(() -> kept.forEach(add), Runnable::run);
-        return added.thenRun(() -> windows.release(blocks));
+        return added.thenRun(() -> {
+            kept.clear(); // The reply may wait long for its reader.
+            adjusted().release(blocks);
+        });
     }
 
     private CompletableFuture<Void> fetch(Consumer<AdjustmentBlock> visitor, Executor threads) {

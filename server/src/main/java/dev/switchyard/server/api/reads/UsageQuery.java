@@ -42,8 +42,8 @@ record UsageQuery(WindowRun run, Selection rows, boolean incompleteWanted, Usage
     }
 
     @Override
-    public boolean isLarge() {
-        return totals.adjustments().areMany();
+    public CompletableFuture<Void> prepare(RowReads.Turn turn) {
+        return totals.adjustments().survey(turn);
     }
 
     @Override

@@ -135,12 +135,11 @@ public final class UsageRoute {
         Function<Boolean, CompletableFuture<Response>> read =
                 awaits -> (awaits ? awaitBackfills(tenant) : CompletableFuture.completedFuture(true))
                         .thenCompose(recorded -> ledger.invoiceStanding(tenant, runs, tiling.adjusted()))
-                        .thenCompose(standing -> adjustments(tenant, tiling, standing.position())
-                                .thenCompose(found -> reads.answer(
-                                        request,
-                                        levels(tiling, group, standing),
-                                        () -> query.apply(
-                                                new UsageTotals(group, found, found.newRows(), standing, awaits)))));
+                        .thenCompose(standing -> reads.answer(
+                                request,
+                                levels(tiling, group, standing),
+                                () -> query.apply(new UsageTotals(
+                                        group, adjustments(tenant, tiling, standing), standing, awaits))));
         // This node's log time only saves a second read: it may be behind the ledger's.
         boolean seemsSealed =
                 !runs.isEmpty() && runs.get(runs.size() - 1).toS() + settings.latenessS() < logTimeS.getAsLong();
@@ -175,14 +174,8 @@ public final class UsageRoute {
         });
     }
 
-    private CompletableFuture<SpanAdjustments> adjustments(String tenant, Tiling tiling, long throughPosition) {
-        return SpanAdjustments.survey(
-                ledger::adjustmentsOf,
-                tiling,
-                Selection.of(tenant),
-                throughPosition,
-                () -> Problem.badRequest(
-                        "this span has more restated rows than one call reads; ask for a shorter one"));
+    private SpanAdjustments adjustments(String tenant, Tiling tiling, InvoiceStanding standing) {
+        return new SpanAdjustments(ledger::adjustmentsOf, tiling, Selection.of(tenant), standing.position());
     }
 
     static WindowRun span(Request request, long sizeS) {

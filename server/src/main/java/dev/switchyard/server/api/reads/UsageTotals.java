@@ -16,12 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /** One tenant's sum over many windows, in one group of a sorter, and its adjusted sum in the next. */
-record UsageTotals(
-        int group,
-        SpanAdjustments adjustments,
-        AdjustedRows adjusted,
-        InvoiceStanding standing,
-        boolean backfillsAwaited) {
+record UsageTotals(int group, SpanAdjustments adjustments, InvoiceStanding standing, boolean backfillsAwaited) {
     static final String PENDING = "pending";
 
     record Overall(String status, boolean sealed) {
@@ -83,12 +78,12 @@ record UsageTotals(
             throw LevelRead.notKnownYet();
         }
         sorter.add(group, counted);
-        sorter.add(group + 1, adjusted.pass(window, counted));
+        sorter.add(group + 1, adjustments.pass(window, counted));
     }
 
     /** Once, after the last block. */
     CompletableFuture<Void> adjust(RowSorter sorter, Executor threads) {
-        return adjustments.pour(adjusted, block -> sorter.add(group + 1, block), threads);
+        return adjustments.pour(block -> sorter.add(group + 1, block), threads);
     }
 
     /** After any earlier groups have been read. */

@@ -1,6 +1,7 @@
 package dev.switchyard.server.ingest.refused;
 
 import dev.switchyard.server.http.Access;
+import dev.switchyard.server.http.PageTurns;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
@@ -19,21 +20,24 @@ public final class RefusalRoutes {
 
     public static List<Route> of(Refusals refusals) {
         RefusalListing listing = refusals.listing();
+        PageTurns turns = new PageTurns();
         return List.of(
                 route(
                                 "/v1/late-events",
+                                turns,
                                 (request, after, limit) -> listing.late(
                                         request.visibleTenant(), after, limit, request.flag("allow_empty")))
                         .withQuery("tenant", "after", "limit", "allow_empty"),
                 route(
                                 "/v1/refused-events",
+                                turns,
                                 (request, after, limit) -> listing.invalidOrEarly(
                                         request.visibleTenant(), Access.READ_ALL.allows(request.grant()), after, limit))
                         .withQuery("tenant", "after", "limit"));
     }
 
-    private static Route route(String path, Lister lister) {
-        return Route.get(path, Access.READ, request -> list(lister, request));
+    private static Route route(String path, PageTurns turns, Lister lister) {
+        return Route.get(path, Access.READ, request -> turns.run(request, () -> list(lister, request)));
     }
 
     private static CompletableFuture<Response> list(Lister lister, Request request) {

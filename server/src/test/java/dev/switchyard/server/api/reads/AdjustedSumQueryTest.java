@@ -1,6 +1,7 @@
 package dev.switchyard.server.api.reads;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
@@ -17,20 +18,28 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
-import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.server.ledger.Tiling;
+import dev.switchyard.storage.DiskRowFiles;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class AdjustedSumQueryTest {
     private static final WindowRun SPAN = new WindowRun(60, 0, 300);
+    private static final int PAGE_ROWS = 1_000;
     private static final long[] PEAKS = {3, 5, 9, 4, 2};
 
     @ParameterizedTest
@@ -79,7 +88,6 @@ class AdjustedSumQueryTest {
         query.sort(1, peak(20), sorter);
         query.sortRest(sorter, Runnable::run).join();
 
-        assertThat(query.isLarge()).isTrue();
         List<Bytes> reply = new ArrayList<>();
         query.render(List.of(), sorter).forEach(part -> reply.add(Bytes.of(part.copy())));
         assertThat(Row.merged(reply))
@@ -87,16 +95,92 @@ class AdjustedSumQueryTest {
                 .containsExactly("peak 4", "users 32000");
     }
 
+    /** Over 24 MiB of names in each window. Each peak is backfilled, restated and backfilled again in the first. */
+    @Test
+    void anyNumberOfRestatedRowsMergeInOrderWithinTheirOwnWindows(@TempDir Path folder) throws IOException {
+        int count = 26_000;
+        Random random = new Random(1);
+        long[][] values = Stream.generate(() -> random.longs(count, 1, 1_000).toArray())
+                .limit(3)
+                .toArray(long[][]::new);
+        List<Function<Integer, List<AdjustmentBlock>>> steps = List.of(
+                from -> AdjustmentBlock.backfilled(SPAN.window(1), "v1", peaks(from, row -> 7_000)),
+                from -> AdjustmentBlock.restated(
+                        SPAN.window(1),
+                        "v2",
+                        table(peaks(from, row -> 7_000)),
+                        table(peaks(from, row -> values[0][row]))),
+                from -> AdjustmentBlock.backfilled(SPAN.window(1), "v2", peaks(from, row -> values[1][row])),
+                from -> AdjustmentBlock.restated(
+                        SPAN.window(2),
+                        "v2",
+                        table(peaks(from, row -> 5_000)),
+                        table(peaks(from, row -> values[2][row]))));
+        int pages = count / PAGE_ROWS;
+        int[] next = {0};
+        AdjustedSumQuery query = unprepared(span -> {
+            int page = span.after() == null ? 0 : next[0];
+            next[0] = page + 1;
+            return new AdjustmentSpan.Page(
+                    steps.get(page / pages).apply(page % pages * PAGE_ROWS), 99, next[0] < pages * steps.size());
+        });
+        RowSorter sorter = new RowSorter(new HeapFiles());
+
+        try (DiskRowFiles files = new DiskRowFiles(folder, null, () -> 0);
+                RowSorter scratch = new RowSorter(files)) {
+            query.prepare(new RowReads.Turn(true, scratch)).join();
+            for (int from = 0; from < count; from += PAGE_ROWS) {
+                query.sort(2, peaks(from, row -> 5_000), sorter);
+                query.sort(1, peaks(from, row -> 5_000), sorter);
+            }
+            query.sortRest(sorter, Runnable::run).join();
+            assertThat(scratch.fileBytes()).as("what was held back on disk").isGreaterThan(100_000_000);
+        }
+
+        List<String> found = new ArrayList<>();
+        query.render(List.of(), sorter)
+                .forEach(part -> Row.merged(List.of(part))
+                        .forEach(
+                                row -> found.add(row.count() + " " + row.value().longValueExact())));
+        assertThat(found)
+                .isEqualTo(IntStream.range(0, count)
+                        .mapToObj(row -> "4 " + Math.max(values[0][row], Math.max(values[1][row], values[2][row])))
+                        .toList());
+    }
+
+    @Test
+    void aSmallTurnGivesUpOnAdjustmentsThatItCannotKeep() {
+        int[] pages = {0};
+        AdjustedSumQuery query = unprepared(span -> new AdjustmentSpan.Page(
+                AdjustmentBlock.backfilled(SPAN.window(1), "v1", users(pages[0]++)), 99, pages[0] < 10));
+
+        assertThatThrownBy(() -> query.prepare(new RowReads.Turn(false, new RowSorter(new HeapFiles())))
+                        .join())
+                .hasCauseInstanceOf(RowSink.TooLarge.class);
+        assertThat(pages[0]).isEqualTo(3);
+    }
+
     private static AdjustedSumQuery query(Function<AdjustmentSpan, AdjustmentSpan.Page> ledger) {
-        SpanAdjustments found = SpanAdjustments.survey(
-                        ledger.andThen(CompletableFuture::completedFuture),
-                        Tiling.of(List.of(SPAN)),
-                        Selection.ALL,
-                        Long.MAX_VALUE,
-                        () -> Problem.badRequest("too many"))
-                .join();
-        return new AdjustedSumQuery(
-                Tiling.of(List.of(SPAN)), Selection.ALL, Long.MAX_VALUE, false, found, found.newRows());
+        AdjustedSumQuery query = unprepared(ledger);
+        query.prepare(new RowReads.Turn(true, new RowSorter(new HeapFiles()))).join();
+        return query;
+    }
+
+    private static AdjustedSumQuery unprepared(Function<AdjustmentSpan, AdjustmentSpan.Page> ledger) {
+        Tiling tiling = Tiling.of(List.of(SPAN));
+        SpanAdjustments adjustments = new SpanAdjustments(
+                ledger.andThen(CompletableFuture::completedFuture), tiling, Selection.ALL, Long.MAX_VALUE);
+        return new AdjustedSumQuery(tiling, Selection.ALL, Long.MAX_VALUE, false, adjustments);
+    }
+
+    private static Bytes peaks(int from, IntToLongFunction value) {
+        Encoder rows = new Encoder();
+        for (int row = from; row < from + PAGE_ROWS; row++) {
+            String meter = (100_000 + row) + "x".repeat(1_000);
+            rows.putRaw(new RowKey(meter, Aggregate.MAX, new TreeMap<>(), null).seriesOf("acme"));
+            new RowState().set(1, new Amount().set(value.applyAsLong(row), 0)).write(rows);
+        }
+        return rows.bytes();
     }
 
     private static Bytes users(int page) {
