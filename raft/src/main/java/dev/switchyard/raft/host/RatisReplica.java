@@ -143,6 +143,7 @@ final class RatisReplica {
                 gate = new Gate(id(), started.members());
             }
             promises.keepTerm(gate);
+            refiller.noteOpened();
             waitsForRoom = false;
             engine = started;
             snapshots.deleteOlder();

@@ -3,6 +3,7 @@ package dev.switchyard.raft.host;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.gate.Gate;
 import dev.switchyard.raft.message.Position;
+import dev.switchyard.raft.message.Report;
 import dev.switchyard.raft.message.Stretch;
 import dev.switchyard.raft.store.LogFile;
 import dev.switchyard.raft.store.LogFolder;
@@ -13,7 +14,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,9 +31,34 @@ final class Refiller {
 
     private final RatisReplica replica;
     private final AtomicBoolean underWay = new AtomicBoolean();
+    private volatile boolean hasSetAside;
+    private volatile @Nullable Attempt ended;
+
+    /** One that finds entries ends its run, so the next run makes another. */
+    private record Attempt(long run, List<String> nodes) {}
+
+    private final AtomicLong runs = new AtomicLong();
 
     Refiller(RatisReplica replica) {
         this.replica = replica;
+    }
+
+    /** Call it each time that the log has been opened, which may have cut it. */
+    void noteOpened() throws IOException {
+        hasSetAside = !replica.folder().setAside().isEmpty();
+        runs.incrementAndGet();
+    }
+
+    /**
+     * Whether the gate must stay closed for an attempt with these peers. A commit mark lags and is not synced, so only the files
+     * may show that committed entries were cut off. Peers that have all caught up hold those between them.
+     */
+    boolean precedesGate(Collection<String> peers, List<Report> answers) {
+        boolean othersHoldAll =
+                peers.size() > 1 && answers.stream().allMatch(answer -> answer.replica() == null || answer.caughtUp());
+        Attempt last = ended;
+        boolean tried = last != null && last.run == runs.get() && last.nodes.containsAll(peers);
+        return hasSetAside && !replica.gate().isOpen() && !othersHoldAll && !tried;
     }
 
     /** One attempt, in the background, with the peers that have just answered. */
@@ -38,25 +66,24 @@ final class Refiller {
         if (underWay.compareAndSet(false, true)) {
             List<String> nodes = new ArrayList<>(peers);
             nodes.add(0, replica.host().node());
+            Attempt attempt = new Attempt(runs.get(), nodes);
             replica.host().runInBackground(() -> run(engine, nodes)).whenComplete((done, failure) -> {
                 replica.troubles().note(Troubles.Task.REFILL, failure);
+                ended = attempt;
                 underWay.set(false);
             });
         }
     }
 
     /** A rebuilt replica has set nothing aside, and so takes nobody's word before its gate has. */
-    private boolean isDue(Position last) throws IOException {
+    private boolean isDue() {
         Gate gate = replica.gate();
-        return gate.isOpen()
-                ? !gate.isCaughtUp()
-                : replica.commitMark().committed().compareTo(last) > 0
-                        && !replica.folder().setAside().isEmpty();
+        return gate.isOpen() ? !gate.isCaughtUp() : hasSetAside;
     }
 
     private void run(Engine engine, List<String> nodes) throws IOException {
         Position last = engine.last();
-        if (!isDue(last)) {
+        if (!isDue()) {
             return;
         }
         List<PeerEntries> sources = new ArrayList<>();

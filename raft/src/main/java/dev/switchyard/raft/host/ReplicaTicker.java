@@ -251,6 +251,10 @@ final class ReplicaTicker {
                         .filter(report -> report.excludes(replica.id()))
                         .toList())
                 .ifPresentOrElse(replica::removedBy, () -> {
+                    if (replica.refiller().precedesGate(answering, answers)) {
+                        replica.refiller().begin(engine, answering);
+                        return;
+                    }
                     replica.promises().weigh(answers, own, gate);
                     replica.promises().review(gate, own.term());
                 });

@@ -54,6 +54,20 @@ class RefillTest {
         assertAllGoOn();
     }
 
+    /** Commit marks are not synced, so nothing then shows that the cut logs lack anything. */
+    @Test
+    void theOnlyTwoCopiesAreDamagedAndAPowerCutTakesTheirMarks() throws IOException {
+        hosts.stop("c");
+        hosts.append(12, 100);
+        long last = markAndStop(List.of("a", "b"));
+        damage("a", last - 8);
+        damage("b", last - 4);
+        Files.delete(hosts.replicaFolder("a").commitMark());
+        Files.delete(hosts.replicaFolder("b").commitMark());
+
+        assertAllGoOn();
+    }
+
     @Test
     void theOnlyTwoCopiesLieBesideDamagedIdentities() throws IOException {
         hosts.stop("c");
