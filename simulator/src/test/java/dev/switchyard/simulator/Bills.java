@@ -26,15 +26,16 @@ import java.util.function.Consumer;
 final class Bills {
     static final long LARGE_S = 60;
 
-    final World world = new World(new SplittableRandom(1), Simulation.START_MS, line -> {});
+    final World world;
     final Simulation simulation;
     private int events;
 
     Bills() {
-        this(4);
+        this(1, 4);
     }
 
-    Bills(long latenessS) {
+    Bills(long seed, long latenessS) {
+        world = new World(new SplittableRandom(seed), Simulation.START_MS, line -> {});
         world.dwellsOnCorrections = true;
         simulation = new Simulation(
                 world, Settings.of(List.of(2L, LARGE_S), latenessS, 4, 1, 2), new Retention(3600, Map.of()), 3);

@@ -14,7 +14,7 @@ class LateShadowTest {
     @ParameterizedTest
     @CsvSource({"1, RAMPING", "2, STOPPED"})
     void theShadowThenComparesLateEvents(String scale, Status.Phase outcome) {
-        Bills bills = new Bills(10);
+        Bills bills = new Bills(1, 10);
         bills.done(new Command.Deploy("v2", null, Map.of("scale", scale)));
         bills.done(Command.RampStart.of("v2", List.of(50.0, 100.0), 3600, false));
 

@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -130,7 +131,8 @@ public final class LedgerReads {
     /** The other flaws are of adjustments, which a window's own rows do not hold. */
     private boolean mayLackAdditions(Window window, Selection rows) {
         for (Flaw flaw : revisions.unfinished().flaws()) {
-            Tenants flawed = flaw.cause() == Flaw.Cause.LATE_ADDITION || flaw.cause() == Flaw.Cause.LOST_ENTRIES
+            Tenants flawed = Set.of(Flaw.Cause.LATE_ADDITION, Flaw.Cause.LOST_ENTRIES, Flaw.Cause.UNREPLACED)
+                            .contains(flaw.cause())
                     ? flaw.cells().at(window)
                     : Tenants.NONE;
             if (flawed.any()
