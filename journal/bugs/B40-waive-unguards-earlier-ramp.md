@@ -6,7 +6,7 @@
 
 **Cause.** A window counted as unguarded after any later waiver of its candidate.
 
-**Fix.** The order says which windows had sealed, and those keep their guard.
+**Fix.** The order says which windows had sealed, and those keep their guard. A restore from an archive keeps it for each epoch whose windows all had.
 
 **Cost.** A new field, from cluster version 2. Until then the reply says that sealed windows lose their guard too. A waiver needs the ledger's answer.
 

@@ -17,6 +17,7 @@ import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -77,7 +78,7 @@ public final class RelivedControl {
                 + 1
                 + kept.stream().filter(epoch -> epoch.number() < number).count();
         List<Epoch> epochs = kept.stream()
-                .map(epoch -> relived(epoch, old, point.relivedFromS(), renumbered, wanted))
+                .map(epoch -> relived(epoch, old, point.settings(), point.relivedFromS(), renumbered, wanted))
                 .toList();
         // Only if a log was behind can a version that has retired have windows that the backup lacks.
         Set<String> needed = old.epochs().stream()
@@ -167,16 +168,25 @@ public final class RelivedControl {
      * tell a guard that its candidate has been patched.
      */
     static Epoch relived(
-            Epoch epoch, Routing old, long relivedFromS, LongUnaryOperator renumbered, Predicate<LevelMeters> wanted) {
+            Epoch epoch,
+            Routing old,
+            Settings settings,
+            long relivedFromS,
+            LongUnaryOperator renumbered,
+            Predicate<LevelMeters> wanted) {
         GuardTerms guard = epoch.guard();
         LedgerOrder given = epoch.order();
+        long lastEndS = epoch.number() == old.newestNumber()
+                ? Long.MAX_VALUE
+                : Window.containing(
+                                settings.largestS(),
+                                old.epochs().get((int) epoch.number()).effectiveFromS() - 1)
+                        .endS();
         boolean waived = guard != null
                 && old.epochs().stream()
                         .skip(epoch.number() - 1)
                         .map(Epoch::order)
-                        .anyMatch(order -> order != null
-                                && order.kind() == LedgerOrder.Kind.WAIVE
-                                && order.version().equals(guard.candidate()));
+                        .anyMatch(order -> order != null && order.waives(guard, lastEndS));
         return new Epoch(
                 renumbered.applyAsLong(epoch.number()),
                 epoch.effectiveFromS(),
