@@ -14,16 +14,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ArchiveRestoreTest extends ArchivedCluster {
     @Test
     void restatementsAndBackfillsInAnOpenWindowStayAsTheyWere() throws IOException {
-        found(DAY_S, 1);
+        found(OPEN_S, 1);
         cluster.done("patch", "v1", "--set", "scale=1000", "--recompute");
         Window small = sendAndAwaitSealed();
         cluster.done("patch", "v1", "--set", "scale=2", "--recompute");
         restate(small, "v1").exits(0);
-        assertThat(backfill(small)).containsExactly("2s 14 v1", "1d 14 v1");
+        assertThat(backfill(small)).containsExactly("14 v1", "14 v1");
 
         restoreTwice();
 
-        assertThat(backfill(small)).containsExactly("2s 14 v1", "1d 14 v1");
+        assertThat(backfill(small)).containsExactly("14 v1", "14 v1");
         cluster.done("patch", "v1", "--set", "scale=3", "--recompute");
         restate(small, "v1").exits(0);
         assertThat(invoice(small)).as("one event and two backfills, each once").isEqualTo("63");

@@ -1,7 +1,6 @@
 package dev.switchyard.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.client.api.Adjustments;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Timeout;
@@ -30,7 +30,13 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(value = 10, unit = TimeUnit.MINUTES)
 abstract class ArchivedCluster {
     static final long SMALL_S = 2;
-    static final long DAY_S = 86_400;
+
+    /** The size of a window that stays open throughout the tests. */
+    static final long OPEN_S = LongStream.iterate(86_400, sizeS -> sizeS - 60)
+            .filter(sizeS -> Instant.now().getEpochSecond() % sizeS < sizeS - 3600)
+            .findFirst()
+            .orElseThrow();
+
     private static final List<String> TENANTS = List.of("acme", "globex", "initech");
 
     @TempDir
@@ -49,7 +55,6 @@ abstract class ArchivedCluster {
     }
 
     void found(long largeS, int shards) throws IOException {
-        assumeTrue(largeS < DAY_S || Instant.now().getEpochSecond() % DAY_S < DAY_S - 600, "the day must stay open");
         cluster = TestCluster.of(3, new Settings(List.of(SMALL_S, largeS), latenessS, 1, 1, 4, 2, 1, shards))
                 .start();
         cluster.done("retention", "--archive", archive());
@@ -105,7 +110,7 @@ abstract class ArchivedCluster {
             answers.put(
                     "usage of " + tenant,
                     usage(tenant, SMALL_S, beganS, last.endS()).get("adjusted_totals"));
-            if (cluster.settings().largestS() == DAY_S) { // Those of sealed large windows stay behind.
+            if (cluster.settings().largestS() == OPEN_S) { // Those of sealed large windows stay behind.
                 answers.put("events of " + tenant, events(tenant, last));
             }
         }
@@ -159,7 +164,7 @@ abstract class ArchivedCluster {
         return small;
     }
 
-    /** Returns the event's adjustments, each as "window sum version". */
+    /** Returns the event's adjustments, each as "sum version", the small window first. */
     List<String> backfill(Window sealed) {
         Biller biller = new Biller(cluster);
         int before = biller.adjustments("acme").size();
@@ -167,7 +172,7 @@ abstract class ArchivedCluster {
         biller.awaitAdjustments("acme", before + 2);
         return biller.adjustments("acme").stream()
                 .skip(before)
-                .map(each -> each.window() + " " + each.sum() + " " + each.version())
+                .map(each -> each.sum() + " " + each.version())
                 .toList();
     }
 

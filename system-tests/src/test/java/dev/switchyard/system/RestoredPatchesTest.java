@@ -1,8 +1,8 @@
 package dev.switchyard.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -24,11 +24,12 @@ class RestoredPatchesTest extends ArchivedCluster {
 
     @Test
     void theInvoiceOfAWindowThatAPlainPatchFellIntoWaitsForAnOperator() throws IOException {
-        Window large = restoreAfterAPlainPatch();
-        Object[] export = {"export", "--from", Biller.start(large), "--to", Biller.end(large)};
-        assertThat(cluster.run(export).exits(1).stderr()).contains("before a patch", "--abandon");
+        Window small = restoreAfterAPlainPatch();
+        String standing = "/v1/invoice-standing?from=" + Biller.start(small) + "&to=" + Biller.end(small);
+        assertThat(user().get(standing).toString()).contains("before a patch", "--abandon");
+        Window large = Window.containing(OPEN_S, small.startS());
         cluster.done("restate", "--from", Biller.start(large), "--to", Biller.end(large), "--abandon");
-        cluster.run(export).exits(0);
+        assertThat(user().get(standing).toString()).doesNotContain("before a patch");
     }
 
     @Test
@@ -38,21 +39,29 @@ class RestoredPatchesTest extends ArchivedCluster {
     void suchAWindowKeepsThePriceOfItsEarlierEvents() throws IOException {
         String billed;
         try {
-            Window large = restoreAfterAPlainPatch();
-            billed = user().get(large, "?tenant=acme").at("/totals/0/sum").asText();
+            Window small = restoreAfterAPlainPatch();
+            billed = awaitFinal(small).at("/totals/0/sum").asText();
         } catch (AssertionError e) {
             throw new IllegalStateException("the set-up failed", e);
         }
         assertThat(billed).isEqualTo("7");
     }
 
+    /** Returns a window that was final before the patch, and is not sealed. */
     private Window restoreAfterAPlainPatch() throws IOException {
-        Window large = foundAndAwaitLarge();
-        sendAndAwaitSealed();
+        latenessS = 3600;
+        found(OPEN_S, 1);
+        Window small = Window.containing(SMALL_S, nowS());
+        send(small.startS());
+        TestCluster.await(
+                "it has the event", () -> !awaitFinal(small).path("totals").isEmpty());
         cluster.done("patch", "v1", "--set", "scale=10");
-        assumeTrue(restore() < large.endS(), "the window must be open at the loss");
-        user().awaitSealed(large);
-        return large;
+        restore();
+        return small;
+    }
+
+    private JsonNode awaitFinal(Window window) {
+        return user().get(window, "?tenant=acme&wait=20s");
     }
 
     private Window foundAndAwaitLarge() throws IOException {

@@ -26,7 +26,7 @@ class RestoredVersionsTest extends ArchivedCluster {
     @ValueSource(ints = {3, 30})
     void aFinishedRampAndALaterPatchStay(int lateS) throws IOException {
         latenessS = lateS;
-        found(DAY_S, 2);
+        found(OPEN_S, 2);
         cluster.done("deploy", "v2");
         cluster.done("ramp", "start", "v2", "--steps", "50,100", "--over", "4s", "--by", "buckets");
         TestCluster.await("the ramp completes", () -> {
@@ -44,7 +44,7 @@ class RestoredVersionsTest extends ArchivedCluster {
 
     @Test
     void aRetiredVersionStaysRetired() throws IOException {
-        found(DAY_S, 1);
+        found(OPEN_S, 1);
         cluster.done("retention", "--remember", "3d");
         cluster.done("deploy", "v2", "--set", "scale=2");
         user().awaitLogTime(Instant.parse(
@@ -55,7 +55,7 @@ class RestoredVersionsTest extends ArchivedCluster {
 
         restoreTwice();
 
-        assertThat(backfill(small)).containsExactly("2s 7 v1", "1d 7 v1");
+        assertThat(backfill(small)).containsExactly("7 v1", "7 v1");
     }
 
     @Test

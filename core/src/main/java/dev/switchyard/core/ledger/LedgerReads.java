@@ -428,7 +428,7 @@ public final class LedgerReads {
                 lanes,
                 recent,
                 shadows.comparisons(),
-                guarding.sealing().withBackfill(revisions.finding()).atLeastThrough(restoration.settledThroughS()),
+                restoration.withSettled(guarding.sealing()).withBackfill(revisions.finding()),
                 revisions.unfinished().toMend(),
                 vitals.ignoredCommits(),
                 vitals.refusedCommits(),

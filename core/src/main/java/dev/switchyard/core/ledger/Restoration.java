@@ -11,6 +11,7 @@ import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.backup.UnrecordedHolds;
 import dev.switchyard.core.ledger.reply.Origin;
+import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.revision.RevisionBook;
 import dev.switchyard.core.timeline.Epoch;
@@ -112,12 +113,10 @@ final class Restoration {
         return start != null && start.history().newest().archivedThroughS() != null && keepsRowsOf(window);
     }
 
-    /** Every window that was due by this tick is settled. */
-    long settledThroughS() {
+    Sealing withSettled(Sealing own) {
         Start start = parser.start();
-        return start == null || start.history().newest().archivedThroughS() == null
-                ? 0
-                : start.history().newest().sealedThroughS();
+        Era lost = start == null ? null : start.history().newest();
+        return lost == null || lost.archivedThroughS() == null ? own : own.after(lost.committedS(), lost.holds());
     }
 
     /** What to add to the versions of a window that a lost cluster may have shown unsealed, so that none goes back. */

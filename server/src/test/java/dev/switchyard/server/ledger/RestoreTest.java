@@ -683,6 +683,27 @@ class RestoreTest {
         }
     }
 
+    @Test
+    void aRecomputeOfAVersionThatIsStillBehindLeavesTheLostClustersSealedWindowsAlone() throws IOException {
+        Ledger old = new Ledger(SETTINGS, false, "v1", HOUR_S);
+        old.runUntil(SETTINGS.sealsAtS(MINUTE));
+        AdjustmentBlock one = AdjustmentBlock.backfilled(MINUTE, "v1", rows()).get(0);
+        backfill = new AdjustmentBlock(
+                1, one.size(), HOUR_S, MINUTE, one.bucket(), false, "v1", one.rows(), one.members(), null);
+        Cells sealed = Cells.of(MINUTE, Tenants.ALL);
+        Flaw caught = new Flaw(Flaw.Cause.LATE_ADDITION, sealed.union(Cells.of(HOUR, Tenants.ALL)), false, "v1");
+        Ledger fresh = old.restoredFromArchiveAt(HOUR_S + 1800, new Unfinished(List.of(), List.of(caught)));
+
+        long atS = fresh.state.timeS();
+        LedgerOrder hold = LedgerOrder.hold("v1", atS, "v1-b2", null, null, new LedgerOrder.Reach(0, 0, true, 0, null));
+        fresh.obey(hold);
+        fresh.obey(hold.replacement(
+                atS + 1, fresh.state.reads().summary().sealing().holds().get("v1")));
+
+        assertThat(fresh.state.reads().corrections().unfinished())
+                .isEqualTo(new Unfinished(List.of(), List.of(caught.with(sealed))));
+    }
+
     private static Bytes rows() {
         Encoder rows = new Encoder();
         for (int i = 0; i < 20; i++) {
@@ -739,6 +760,11 @@ class RestoreTest {
             state.apply(
                     new LedgerEntry(0, timeline.after(fromS, 0), List.of(commit), List.of(), List.of(), List.of(), null)
                             .encode());
+        }
+
+        void obey(LedgerOrder order) {
+            timeline = timeline.withEpoch(timeline.routing().newest().owners(), Map.of(), null, order, settings);
+            runUntil(state.timeS() + 1);
         }
 
         void restart() {

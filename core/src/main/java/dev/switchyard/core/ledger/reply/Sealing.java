@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.ToLongBiFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -35,11 +36,29 @@ public record Sealing(
         return new Sealing(sealedS, holds, all, comparisons);
     }
 
-    /** A restored ledger's cursors begin in the past, but a guard whose windows the lost cluster sealed is over. */
-    public Sealing atLeastThrough(long tickS) {
+    /**
+     * With what a lost cluster had sealed. A restored ledger's cursors begin in the past, but a guard of those windows is over, and
+     * no recompute reaches them.
+     */
+    public Sealing after(Map<String, Long> lostS, Map<String, Map<String, Long>> lostHolds) {
         Map<String, Long> raisedS = new TreeMap<>(sealedS);
-        raisedS.replaceAll((version, ownS) -> Math.max(ownS, tickS));
-        return new Sealing(raisedS, holds, breaches, comparisons);
+        raisedS.replaceAll((version, ownS) -> Math.max(ownS, throughS(lostS, lostHolds)));
+        Map<String, Map<String, Long>> held = new TreeMap<>(holds);
+        held.replaceAll((version, ownS) -> sealedByEither(version, ownS, sealedOf(version, lostS, lostHolds)));
+        return new Sealing(raisedS, held, breaches, comparisons);
+    }
+
+    /** Exact for the version's own windows, each of which it shares with at most one partner. */
+    private static Map<String, Long> sealedByEither(String version, Map<String, Long> ownS, Map<String, Long> lostS) {
+        ToLongBiFunction<Map<String, Long>, String> sharedS = (byVersion, partner) ->
+                Math.min(byVersion.getOrDefault(version, 0L), byVersion.getOrDefault(partner, Long.MAX_VALUE));
+        Map<String, Long> eitherS = new TreeMap<>(ownS);
+        if (ownS.keySet().stream()
+                .anyMatch(partner -> sharedS.applyAsLong(ownS, partner) < sharedS.applyAsLong(lostS, partner))) {
+            eitherS.replaceAll((partner, same) ->
+                    Math.max(sharedS.applyAsLong(ownS, partner), sharedS.applyAsLong(lostS, partner)));
+        }
+        return eitherS;
     }
 
     /** As {@link #sealedS}, and exact for one version's windows, which a partner's hold may keep from sealing too. */
