@@ -92,7 +92,7 @@ final class Operator {
     }
 
     private void give(Command command) {
-        client.command(command, outcome -> {});
+        client.command(command.endingLevels(true), outcome -> {});
     }
 
     private Command next() {

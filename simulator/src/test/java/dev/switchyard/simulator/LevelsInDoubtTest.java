@@ -76,6 +76,9 @@ class LevelsInDoubtTest {
     }
 
     private void assertInDoubt(ApiCall read) {
-        assertThat(rig.call(read)).asString().startsWith("410").contains("a cluster was lost", "confirm-levels");
+        assertThat(rig.call(read))
+                .asString()
+                .startsWith("410")
+                .contains("a cluster was lost", "backfilled or restated since then", "confirm-levels");
     }
 }

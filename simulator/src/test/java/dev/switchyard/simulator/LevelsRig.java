@@ -68,7 +68,7 @@ final class LevelsRig {
 
     void rampTo(String version, Map<String, String> job) {
         done(new Command.Deploy(version, null, job));
-        done(Command.RampSet.of(version, 100, Command.By.BUCKETS));
+        done(Command.RampSet.of(version, 100, Command.By.BUCKETS).endingLevels(true));
     }
 
     /** Returns it once it has opened. */

@@ -11,7 +11,7 @@ import picocli.CommandLine.Parameters;
         name = "confirm-levels",
         description = {
             "Make invoices complete again after a loss or an abandoned correction has put levels in doubt.",
-            "First send the present level of each key that has had an event since, and 0 for one that has stopped.",
+            "First send the present level of each key that the refusal asks for, and 0 for one that has stopped.",
             "The cluster cannot check that, and this cannot be undone."
         })
 public final class ConfirmLevelsCommand extends ClusterCommand {

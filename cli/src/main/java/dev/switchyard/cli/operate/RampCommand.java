@@ -51,6 +51,11 @@ public final class RampCommand extends CommandGroup {
         private boolean allowUnseen;
 
         @Option(
+                names = "--end-levels",
+                description = "With no guard, go on though the candidate lacks a level, which then ends.")
+        private boolean endLevels;
+
+        @Option(
                 names = "--at",
                 paramLabel = "TIME",
                 description = "The boundary of the first step, such as 2027-02-01T00:00:00Z.")
@@ -96,16 +101,17 @@ public final class RampCommand extends CommandGroup {
 
         RampStart plan() {
             return new RampStart(
-                    version,
-                    Objects.requireNonNullElse(steps, RampStart.DEFAULT_STEPS),
-                    over.toSeconds(),
-                    selection.by,
-                    allowDiff,
-                    tolerance,
-                    expectDiff,
-                    TenantNames.of(selection.first),
-                    TenantNames.of(selection.last),
-                    selection.at);
+                            version,
+                            Objects.requireNonNullElse(steps, RampStart.DEFAULT_STEPS),
+                            over.toSeconds(),
+                            selection.by,
+                            allowDiff,
+                            tolerance,
+                            expectDiff,
+                            TenantNames.of(selection.first),
+                            TenantNames.of(selection.last),
+                            selection.at)
+                    .endingLevels(selection.endLevels);
         }
     }
 
@@ -158,12 +164,13 @@ public final class RampCommand extends CommandGroup {
             return print(connect()
                     .execute(
                             new RampSet(
-                                    version,
-                                    percent,
-                                    selection.by,
-                                    TenantNames.of(selection.first),
-                                    TenantNames.of(selection.last),
-                                    selection.at),
+                                            version,
+                                            percent,
+                                            selection.by,
+                                            TenantNames.of(selection.first),
+                                            TenantNames.of(selection.last),
+                                            selection.at)
+                                    .endingLevels(selection.endLevels),
                             selection.allowUnseen));
         }
     }

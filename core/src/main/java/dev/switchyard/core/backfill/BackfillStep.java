@@ -241,6 +241,11 @@ public final class BackfillStep {
         return awaitsRecompute;
     }
 
+    /** Each part runs its version's present build, which may lack a level that the step was planned with. */
+    boolean knowsLevelsOf(Routing now) {
+        return now.epochs().stream().noneMatch(epoch -> epoch.number() > newestEpoch && epoch.levels() != null);
+    }
+
     private void bill(Billing billing) {
         billings.add(billing);
         billing.parts().forEach(part -> rows.putIfAbsent(part, new HashMap<>()));

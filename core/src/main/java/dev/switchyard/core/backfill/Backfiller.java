@@ -237,6 +237,10 @@ public final class Backfiller {
 
     /** @param mostBytes the rows of the largest part so far */
     private void compute(BackfillStep step, Iterator<BackfillStep.Part> parts, Share share, long mostBytes) {
+        if (!step.knowsLevelsOf(host.timeline().routing())) {
+            goOn(share.turn);
+            return;
+        }
         if (!parts.hasNext()) {
             if (mostBytes < limits.rows / 2) {
                 share.turn.pace.grow(share.events);

@@ -57,6 +57,11 @@ public sealed interface Command {
         BUCKETS
     }
 
+    /** With or without leave to end levels, if it takes that. Control never stores it, and release 0.5 cannot read it. */
+    default Command endingLevels(boolean allowed) {
+        return this;
+    }
+
     /** Without a jar, the stock job. A jar must have been uploaded first. */
     record Deploy(String version, @Nullable String jarSha256, Map<String, String> settings) implements Command {
         public Deploy {
@@ -99,6 +104,7 @@ public sealed interface Command {
      * @param first tenants whose buckets move at any step above 0
      * @param last tenants whose buckets move only at 100
      * @param at the boundary at which it takes effect; null for the next
+     * @param endLevels true if it may end levels that the version does not define
      */
     record RampSet(
             String version,
@@ -106,8 +112,14 @@ public sealed interface Command {
             By by,
             List<String> first,
             List<String> last,
-            @Nullable Instant at)
+            @Nullable Instant at,
+            @Nullable Boolean endLevels)
             implements Command {
+        public RampSet(
+                String version, double percent, By by, List<String> first, List<String> last, @Nullable Instant at) {
+            this(version, percent, by, first, last, at, null);
+        }
+
         public RampSet(String version, double percent, By by, List<String> first, List<String> last) {
             this(version, percent, by, first, last, null);
         }
@@ -116,6 +128,11 @@ public sealed interface Command {
             by = Objects.requireNonNullElse(by, By.TRAFFIC);
             first = Objects.requireNonNullElse(first, List.of());
             last = Objects.requireNonNullElse(last, List.of());
+        }
+
+        @Override
+        public RampSet endingLevels(boolean allowed) {
+            return new RampSet(version, percent, by, first, last, at, allowed ? true : null);
         }
 
         public static RampSet of(String version, double percent, By by) {
@@ -131,6 +148,7 @@ public sealed interface Command {
      * @param tolerancePercent by how much a row's count or sum may differ otherwise
      * @param expectDiff the meters that may differ, as {@link ExpectedDiff} reads them
      * @param at the boundary of the first step; null for as soon as the shadow allows
+     * @param endLevels as in {@link RampSet}, for a plan that allows any difference
      */
     record RampStart(
             String version,
@@ -142,7 +160,8 @@ public sealed interface Command {
             List<String> expectDiff,
             List<String> first,
             List<String> last,
-            @Nullable Instant at)
+            @Nullable Instant at,
+            @Nullable Boolean endLevels)
             implements Command {
         public static final List<Double> DEFAULT_STEPS = List.of(1.0, 5.0, 25.0, 50.0, 100.0);
         public static final long DEFAULT_OVER_S = 3600;
@@ -167,6 +186,36 @@ public sealed interface Command {
                 List<String> first,
                 List<String> last) {
             this(version, steps, overS, by, allowDiff, tolerancePercent, expectDiff, first, last, null);
+        }
+
+        public RampStart(
+                String version,
+                List<Double> steps,
+                Long overS,
+                By by,
+                boolean allowDiff,
+                double tolerancePercent,
+                List<String> expectDiff,
+                List<String> first,
+                List<String> last,
+                @Nullable Instant at) {
+            this(version, steps, overS, by, allowDiff, tolerancePercent, expectDiff, first, last, at, null);
+        }
+
+        @Override
+        public RampStart endingLevels(boolean allowed) {
+            return new RampStart(
+                    version,
+                    steps,
+                    overS,
+                    by,
+                    allowDiff,
+                    tolerancePercent,
+                    expectDiff,
+                    first,
+                    last,
+                    at,
+                    allowed ? true : null);
         }
 
         public static RampStart of(String version, List<Double> steps, long overS, boolean allowDiff) {

@@ -3,6 +3,10 @@ package dev.switchyard.core.control;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.worker.MeterDefinitions;
+import dev.switchyard.core.worker.MeterSlips;
+import dev.switchyard.protocol.ClusterVersion;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -25,6 +29,27 @@ public final class EndingLevels {
                 .map(meters ->
                         "every running level of %s ends with the first window that %s owns, since %s does not define that meter"
                                 .formatted(String.join(" and ", meters), to, to));
+    }
+
+    /** What release 0.5 has let in, and this one would refuse. */
+    public static List<String> statusWarnings(Config config, Routing routing) {
+        List<String> warnings = new ArrayList<>();
+        config.builds().forEach((version, build) -> {
+            String meters = build.jarSha256() == null ? build.settings().get(MeterDefinitions.SETTING) : null;
+            Stream.ofNullable(meters)
+                    .flatMap(MeterSlips::ofLevels)
+                    .forEach(slip -> warnings.add("Patch " + version + ": " + slip + "."));
+        });
+        Ramp ramp = config.ramp();
+        Plan plan = config.livePlan();
+        if (ramp != null
+                && plan != null
+                && !plan.command().allowDiff()
+                && !plan.command().expectDiff().containsAll(between(routing, ramp.from(), ramp.candidate()))) {
+            warning(routing, ramp.from(), ramp.candidate())
+                    .ifPresent(ending -> warnings.add("In this ramp, " + ending + "."));
+        }
+        return warnings;
     }
 
     /** To end a reply with; empty if no level ends. */
@@ -94,5 +119,28 @@ public final class EndingLevels {
                 start.allowDiff() || start.expectDiff().containsAll(ending),
                 warning(routing, base, start.version()).orElse("") + "; if that is meant, add --expect-diff "
                         + String.join(",", ending));
+    }
+
+    static void requireLeave(ControlState state, Command.RampSet step) {
+        if (step.percent() > RampRules.percentSoFar(state.config)) {
+            requireLeave(state, step.version(), step.endLevels());
+        }
+    }
+
+    static void requireLeave(ControlState state, Command.RampStart start) {
+        if (start.allowDiff()) {
+            requireLeave(state, start.version(), start.endLevels());
+        }
+    }
+
+    /** Until the upgrade is finalized, no node may pass that leave on. */
+    private static void requireLeave(ControlState state, String candidate, @Nullable Boolean endLevels) {
+        Routing routing = state.timeline.routing();
+        if (!Boolean.TRUE.equals(endLevels) && routing.clusterVersion() >= ClusterVersion.SECOND) {
+            VersionRules.deployed(state.config, candidate);
+            Refusal.ifAny(warning(routing, state.config.base(), candidate)
+                    .map(ending -> ending + "; if that is meant, add --end-levels")
+                    .orElse(null));
+        }
     }
 }

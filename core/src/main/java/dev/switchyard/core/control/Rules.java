@@ -97,7 +97,7 @@ final class Rules {
         } else if (change instanceof Change.Fence fence) {
             new RecomputeRules(state, "(cluster)").fence(fence.version(), fence.build());
         } else if (change instanceof Change.LateUse use) {
-            new VersionRules(state, "(cluster)").usedLate(use);
+            new DoubtRules(state, "(cluster)").usedLate(use);
         } else if (change instanceof Change.Joined joined) {
             new ClusterRules(state, "(cluster)").join(joined.members(), joined.sharedVersion());
         } else if (change instanceof Change.Moves moves && moves.rosterRevision() == state.roster.revision()) {
@@ -172,9 +172,11 @@ final class Rules {
         } else if (command instanceof Command.KeepBuild keep) {
             return versions.keep(keep.version(), keep.build());
         } else if (command instanceof Command.RampSet set) {
-            return ramps.set(set, order.buckets(), order.objection());
+            EndingLevels.requireLeave(state, set);
+            return ramps.set(set.endingLevels(false), order.buckets(), order.objection());
         } else if (command instanceof Command.RampStart start) {
-            return ramps.start(start);
+            EndingLevels.requireLeave(state, start);
+            return ramps.start(start.endingLevels(false));
         } else if (command instanceof Command.Pause) {
             return ramps.pause();
         } else if (command instanceof Command.Resume) {

@@ -172,10 +172,6 @@ final class VersionRules {
         }
     }
 
-    void usedLate(Change.LateUse use) {
-        new DoubtRules(state, actor).usedLate(use);
-    }
-
     /** The version may be retired, since releases up to 0.4 left this to the upgrade. */
     Outcome keep(String name, String id) {
         if (!state.config.keptBuilds().containsKey(id)) {

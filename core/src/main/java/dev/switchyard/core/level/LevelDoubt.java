@@ -102,7 +102,8 @@ public record LevelDoubt(Cells lost, long lostUntilS, long untilS, String cause,
     public String describe() {
         String doubt = "a level may be wrong until its key's next event, since " + cause;
         return isOpen()
-                ? ("%s. For right levels in later spans, send the present one of each key that has had an event since %s (0 if it has"
+                ? ("%s. For right levels in later spans, send the present one of each key that has had an event since %s, or"
+                                + " has been backfilled or restated since then with any earlier time (0 if it has"
                                 + " stopped), with a time from %s on, and then run `switchyard confirm-levels TIME`")
                         .formatted(
                                 doubt, Instant.ofEpochSecond(toResend.startS()), Instant.ofEpochSecond(toResend.endS()))

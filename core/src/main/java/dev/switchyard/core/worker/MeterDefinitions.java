@@ -25,7 +25,7 @@ import java.util.stream.Collectors;
 public final class MeterDefinitions {
     public static final String SETTING = "meters";
 
-    private static final String OTHERWISE = "otherwise";
+    static final String OTHERWISE = "otherwise";
     static final String VERBATIM = "verbatim";
     private static final List<String> KEYS =
             List.of("name", "type", "value", "aggregate", "by", "where", OTHERWISE, "key", "expires", VERBATIM);

@@ -35,12 +35,36 @@ public final class MeterSlips {
         Map<String, String> aggregates = new HashMap<>();
         for (int i = 0; i < list.size(); i++) {
             JsonNode definition = list.path(i);
-            Optional<String> slip = misspelling(definition).or(() -> secondAggregate(definition, aggregates));
+            Optional<String> slip = misspelling(definition)
+                    .or(() -> secondAggregate(definition, aggregates))
+                    .or(() -> unsaidOtherwise(definition));
             if (slip.isPresent()) {
                 return "meter definition " + (i + 1) + ": " + slip.get();
             }
         }
         return null;
+    }
+
+    /** Those levels of a list that runs already which a new build would be refused for. */
+    public static Stream<String> ofLevels(String json) {
+        try {
+            return MeterDefinitions.tree(json)
+                    .valueStream()
+                    .flatMap(definition -> unsaidOtherwise(definition).stream());
+        } catch (IllegalArgumentException e) {
+            return Stream.empty();
+        }
+    }
+
+    private static Optional<String> unsaidOtherwise(JsonNode definition) {
+        boolean unsaid = definition.path("aggregate").asText().equals("level")
+                && !definition.path("where").isEmpty()
+                && !definition.has(MeterDefinitions.OTHERWISE);
+        return unsaid
+                ? Optional.of("the level '" + definition.path("name").asText()
+                        + "' has a 'where', so a key that stops matching would bill for ever."
+                        + " Add \"otherwise\": \"end\", or \"ignore\" if the other events say nothing of this level")
+                : Optional.empty();
     }
 
     private static Optional<String> misspelling(JsonNode definition) {

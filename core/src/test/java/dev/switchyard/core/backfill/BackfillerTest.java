@@ -168,6 +168,26 @@ class BackfillerTest implements Backfiller.Host {
     }
 
     @Test
+    void aLevelThatAPatchTakesDuringTheStepIsStillComputedByTheBuildThatHadIt() {
+        meterCount = 1;
+        timeline = timeline.withLevels(
+                        new LevelMeters("v1", "v1-b0", 0, List.of(new LevelSource(meter(0), "m", "id, value"))),
+                        SETTINGS)
+                .withLevels(
+                        new LevelMeters("v2", "v2-b0", 0, List.of(new LevelSource(meter(0), "m", "id, value"))),
+                        SETTINGS)
+                .withEpoch(Map.of("v2", BucketSet.ALL), Map.of(), SETTINGS);
+        deployed = Set.of("v2");
+        backfill(List.of("acme"));
+        runUntil(() -> attempts > 0);
+
+        timeline = timeline.withLevels(new LevelMeters("v2", "v2-b1", NOW_S, List.of()), SETTINGS);
+        runUntil(this::isDone);
+
+        assertThat(adjustments()).extracting(Adjustment::version).containsExactly("v1");
+    }
+
+    @Test
     void aBackfillWaitsForTheRecomputeThatTakesItsWindowsLevel() {
         meterCount = 1;
         LevelSource dropped = new LevelSource(meter(0), "m", "id, value");

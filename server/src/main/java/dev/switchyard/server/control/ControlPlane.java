@@ -19,6 +19,7 @@ import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Release;
 import dev.switchyard.raft.Replica;
@@ -339,7 +340,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         if (invalid != null) {
             return CompletableFuture.completedFuture(invalid);
         }
-        Request request = new Request(UUID.randomUUID().toString(), grant.name(), command, seenRevision);
+        Request request = new Request(UUID.randomUUID().toString(), grant.name(), readable(command), seenRevision);
         if (command instanceof Command.DeclareCurrent declare) {
             return declareCurrent(declare, request);
         }
@@ -347,6 +348,10 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
                 .thenCompose(objection -> objection.isEmpty()
                         ? order(command, request)
                         : CompletableFuture.completedFuture(Outcome.refused(objection.get())));
+    }
+
+    private Command readable(Command command) {
+        return timeline().routing().clusterVersion() < ClusterVersion.SECOND ? command.endingLevels(false) : command;
     }
 
     private CompletableFuture<Outcome> order(Command command, Request request) {
@@ -373,7 +378,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         Outcome invalid = CommandCheck.invalid(plan, config.charter().settings());
         return invalid != null
                 ? CompletableFuture.completedFuture(invalid)
-                : ask(Methods.PREVIEW, CALL_TIMEOUT, plan, Outcome.class);
+                : ask(Methods.PREVIEW, CALL_TIMEOUT, readable(plan), Outcome.class);
     }
 
     @Override

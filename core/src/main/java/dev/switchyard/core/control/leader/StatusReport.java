@@ -1,6 +1,7 @@
 package dev.switchyard.core.control.leader;
 
 import dev.switchyard.core.control.Config;
+import dev.switchyard.core.control.EndingLevels;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.Past;
@@ -165,6 +166,7 @@ public record StatusReport(
                             warnings.add(idle.version() + " does not run on " + node.name() + ": " + idle.cause()));
         }
         warnings.addAll(identityWarnings().all());
+        warnings.addAll(EndingLevels.statusWarnings(config, timeline.routing()));
         if (ledger != null && ledger.levelsInDoubt() != null) {
             warnings.add("Invoices count as incomplete: " + ledger.levelsInDoubt() + ".");
         }

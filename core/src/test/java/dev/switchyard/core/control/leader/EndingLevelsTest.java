@@ -4,10 +4,13 @@ import static java.time.temporal.ChronoUnit.HOURS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.Config;
 import dev.switchyard.core.revision.AbsentOwners;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.job.LevelSource;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Json;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +45,9 @@ class EndingLevelsTest {
 
     @Test
     void soDoesAStepByHand() {
-        assertThat(rig.done(Command.RampSet.of("v1", 5, Command.By.BUCKETS)).message())
+        assertThat(rig.refused(Command.RampSet.of("v1", 5, Command.By.BUCKETS))).contains(ENDS, "--end-levels");
+        assertThat(rig.done(Command.RampSet.of("v1", 5, Command.By.BUCKETS).endingLevels(true))
+                        .message())
                 .contains(ENDS);
     }
 
@@ -51,7 +56,8 @@ class EndingLevelsTest {
         Instant at = Instant.ofEpochSecond(rig.state.timeline().timeS())
                 .plus(2, HOURS)
                 .truncatedTo(HOURS);
-        assertThat(rig.done(new Command.RampSet("v1", 5, Command.By.BUCKETS, List.of(), List.of(), at))
+        assertThat(rig.done(new Command.RampSet("v1", 5, Command.By.BUCKETS, List.of(), List.of(), at)
+                                .endingLevels(true))
                         .message())
                 .contains(ENDS);
     }
@@ -143,6 +149,34 @@ class EndingLevelsTest {
 
         rig.done(new Command.Patch("v1", null, Map.of("scale", "2"), null));
         rig.done(patchOfBase);
+    }
+
+    @Test
+    void aLevelWithAWhereMustSayWhatOtherEventsDoAndOneThatRunsAlreadyIsNamed() {
+        String meters = "[{'name':'paid','type':'vm','aggregate':'level','key':'id','where':{'tier':'paid'}}]"
+                .replace('\'', '"');
+        String complete = meters.replace("}}", "},\"otherwise\":\"ignore\"}");
+
+        assertThat(rig.execute(new Command.Deploy("v3", null, Map.of("meters", meters))))
+                .matches(outcome -> !outcome.succeeded())
+                .asString()
+                .contains("otherwise");
+        rig.done(new Command.Deploy("v3", null, Map.of("meters", complete)));
+        assertThat(rig.status().warnings()).isEmpty();
+
+        String ofRelease05 =
+                Json.MAPPER.valueToTree(rig.state.config()).toString().replace(",\\\"otherwise\\\":\\\"ignore\\\"", "");
+        rig.state.config = Json.decode(Bytes.utf8(ofRelease05), Config.class);
+        assertThat(rig.status().warnings()).singleElement().asString().contains("v3", "'paid'", "otherwise");
+    }
+
+    @Test
+    void aPlanWithNoGuardNeedsLeaveToEndThemWhichIsNotStored() {
+        Command.RampStart plan = Command.RampStart.of("v1", List.of(100.0), 60, true);
+
+        assertThat(rig.refused(plan)).contains(ENDS, "--end-levels");
+        rig.done(plan.endingLevels(true));
+        assertThat(rig.state.config().livePlan().command()).isEqualTo(plan);
     }
 
     private static Command.RampStart plan(String... expected) {
