@@ -6,8 +6,8 @@
 
 **Cause.** A refusal described one doubt, and a confirmation ends all earlier ones.
 
-**Fix.** Every open doubt gives the same advice, from the earliest start to the latest end. A time inside an open doubt is refused, and so is one that was confirmed before that doubt arose.
+**Fix.** Every open doubt gives the same advice, from the earliest start to the latest end. A time inside an open doubt is refused, and so is one that was confirmed before that doubt arose. The step names the flaws that it was checked on, and is void if another has come.
 
-**Cost.** None.
+**Cost.** A new field in that step, from cluster version 2 on.
 
 **Test.** `LevelHistoryTest.theAdviceOfEachDoubtCoversAllThatOneConfirmationWouldEnd` and `LevelsInDoubtTest`.

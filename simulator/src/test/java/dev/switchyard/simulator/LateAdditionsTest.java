@@ -8,6 +8,7 @@ import dev.switchyard.core.revision.Target;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -158,6 +159,20 @@ class LateAdditionsTest {
         doubt(0);
 
         assertThat(refused("acme")).isEqualTo("...x...... ..");
+    }
+
+    @Test
+    void aConfirmationOfLevelsThatWasCheckedBeforeTheDoubtIsVoid() {
+        ownFrom(10, CANARY, null);
+        doubt(0);
+
+        book.take(new Revise.ConfirmLevels(START_S + 100, List.of()));
+        assertThat(book.open().unfinished().confirmed()).isEmpty();
+
+        Revise informed =
+                new Revise.ConfirmLevels(START_S + 100, book.open().unfinished().flaws());
+        book.take(Json.decodeExactly(Json.encode(informed), Revise.class));
+        assertThat(book.open().unfinished().confirmed()).hasSize(1);
     }
 
     @ParameterizedTest

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Window;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -67,8 +68,16 @@ public sealed interface Revise {
     /** Records {@link Flaw#ofLostEntries}. It needs the second cluster version. */
     record GiveUp(Flaw flaw) implements Revise {}
 
-    /** See {@link ConfirmedLevels}. */
-    record ConfirmLevels(long fromS) implements Revise {}
+    /**
+     * See {@link ConfirmedLevels}.
+     *
+     * @param judged the flaws that its sender saw; null before cluster version 2
+     */
+    record ConfirmLevels(long fromS, @Nullable List<Flaw> judged) implements Revise {
+        boolean knowsOf(List<Flaw> flaws) {
+            return judged == null || judged.containsAll(flaws);
+        }
+    }
 
     /**
      * An operator's request.

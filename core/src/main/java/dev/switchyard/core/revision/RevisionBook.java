@@ -106,7 +106,7 @@ public final class RevisionBook {
             revisions.orders.replaceIf(
                     order -> order.needsMending() && order.target().span().equals(failed.window()),
                     order -> order.in(Order.State.OPEN));
-        } else if (step instanceof Revise.ConfirmLevels word) {
+        } else if (step instanceof Revise.ConfirmLevels word && word.knowsOf(revisions.flaws.all())) {
             revisions.confirmLevels(word.fromS(), settings.windowsS());
         } else if (step instanceof Revise.GiveUp lost) {
             revisions.flaws.add(lost.flaw());

@@ -5,6 +5,7 @@ import dev.switchyard.core.level.LevelDoubt;
 import dev.switchyard.core.level.LevelHistory;
 import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.Revise;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.http.Access;
 import dev.switchyard.server.http.Problem;
@@ -48,7 +49,7 @@ record ConfirmLevelsRoute(RemoteLedger ledger, Settings settings) {
                             + "; give a time that is past");
         }
         List<LevelDoubt> doubts = doubts(history, before);
-        boolean repeated = before.unfinished().confirmed().stream().anyMatch(word -> word.fromS() == fromS);
+        boolean repeated = isConfirmed(fromS, before);
         for (LevelDoubt doubt : doubts) {
             if (doubt.isOpen() && doubt.lost().span().startS() < fromS && (repeated || fromS < doubt.lostUntilS())) {
                 throw new Problem(
@@ -61,12 +62,26 @@ record ConfirmLevelsRoute(RemoteLedger ledger, Settings settings) {
             return CompletableFuture.completedFuture(before);
         }
         if (doubts.stream().anyMatch(doubt -> doubt.lostUntilS() <= fromS && fromS <= doubt.untilS())) {
-            return ledger.adjustments().revise(new Revise.ConfirmLevels(fromS));
+            boolean namesFlaws = history.newest().routing().clusterVersion() >= ClusterVersion.SECOND;
+            return ledger.adjustments()
+                    .revise(new Revise.ConfirmLevels(
+                            fromS, namesFlaws ? before.unfinished().flaws() : null))
+                    .thenApply(after -> {
+                        if (!isConfirmed(fromS, after)) {
+                            throw new Problem(
+                                    409, "the doubts have just changed, so nothing was confirmed; see status");
+                        }
+                        return after;
+                    });
         }
         if (!open(doubts).isEmpty()) {
             throw new Problem(409, "that time is too early: " + open(doubts).get(0));
         }
         return CompletableFuture.completedFuture(before);
+    }
+
+    private static boolean isConfirmed(long fromS, Cut cut) {
+        return cut.unfinished().confirmed().stream().anyMatch(word -> word.fromS() == fromS);
     }
 
     private List<LevelDoubt> doubts(History history, Cut cut) {

@@ -83,6 +83,12 @@ class PartlyRestoredTest {
         assertThat(tiles(cluster("RRRRIIOOO", "recomputed old", 2))).isEqualTo("6s:0-6 2s:6-12 6s:12-18");
     }
 
+    @Test
+    void aRecomputedWindowNeverStandsInForRestatedPartsThatHaveExpired() {
+        assertThatThrownBy(() -> tiles(cluster("IIIIIIOOO", "recomputed gone restated:v2-b1", 1)))
+                .hasMessageContaining("past their retention");
+    }
+
     private static String tiles(PartlyRestored cluster) {
         return cluster.tile(List.of(new WindowRun(18, 0, 18))).join().runs().stream()
                 .map(run -> run.sizeS() + "s:" + run.fromS() + "-" + run.toS())
@@ -165,7 +171,8 @@ class PartlyRestoredTest {
                 .map(window -> new WindowRows(
                         window,
                         new WindowHeader(window, 1, true, window.endS() + 2, 1, 1, List.of(), builds),
-                        state.contains("expired") && window.sizeS() == 2,
+                        (state.contains("expired") && window.sizeS() == 2)
+                                || (state.contains("gone") && window.sizeS() < 18),
                         origin(letters.substring((int) window.startS() / 2, (int) window.endS() / 2)),
                         List.of()))
                 .map(rows -> new WindowRead(rows, Epoch.first("v1")))
