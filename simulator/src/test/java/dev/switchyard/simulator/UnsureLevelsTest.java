@@ -55,6 +55,18 @@ class UnsureLevelsTest {
         assertThat(rig.billed(usage(rig.sealed(rig.nextLarge())), LEVEL)).isZero();
     }
 
+    @Test
+    void aStartThatWaitedForAStuckVersionBillsIfItsPatchAddsTheLevel() {
+        rig.rampTo("stuck", Map.of("fails_on", "calls"));
+        rig.send(rig.nextLarge().startS(), 3);
+        rig.nextLarge();
+        rig.nextLarge();
+
+        rig.done(new Command.Patch("stuck", null, Map.of("gauges", "on", "fails_on", ""), null));
+
+        assertThat(rig.billed(usage(rig.sealed(rig.nextLarge())), LEVEL)).isEqualTo(60);
+    }
+
     private String ambiguousKeys(Window span) {
         return rig.call(usage(span)).json().path("ambiguous_keys").toString();
     }

@@ -66,7 +66,21 @@ public sealed interface Change {
     record Replace(long revision, String version, Map<String, Long> sealedS, long logAfterS) implements Change {}
 
     /** Workers have loaded a new build, or cannot. */
-    record Loaded(String version, String build, @Nullable String error, List<LevelSource> levels) implements Change {}
+    record Loaded(
+            String version,
+            String build,
+            @Nullable String error,
+            List<LevelSource> levels,
+            @Nullable Long committedS) implements Change {
+        public Loaded(String version, String build, @Nullable String error, List<LevelSource> levels) {
+            this(version, build, error, levels, null);
+        }
+
+        /** With the tick through which the version had committed in every log. */
+        public Loaded after(long tickS) {
+            return new Loaded(version, build, error, levels, tickS);
+        }
+    }
 
     /** Workers have loaded the build that the cluster was founded with. */
     record FoundingLevels(LevelMeters levels) implements Change {}

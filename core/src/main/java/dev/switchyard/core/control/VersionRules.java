@@ -7,6 +7,7 @@ import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.job.LevelSource;
+import dev.switchyard.protocol.ClusterVersion;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -149,7 +150,8 @@ final class VersionRules {
             return;
         }
         Routing routing = state.timeline.routing();
-        LevelMeters levels = fromNow(version.name(), build, loaded.levels());
+        LevelMeters levels = fromNow(version.name(), build, loaded.levels())
+                .withBacklogFrom(routing.clusterVersion() < ClusterVersion.SECOND ? null : loaded.committedS());
         String error = loaded.error() != null
                 ? loaded.error()
                 : EndingLevels.objectionToSources(routing, state.config, levels)

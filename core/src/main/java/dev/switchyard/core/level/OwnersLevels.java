@@ -36,7 +36,8 @@ final class OwnersLevels {
             LevelMeters build = epoch.levels();
             long fromS =
                     build != null ? build.fromS() : firstReplacedS(Objects.requireNonNull(epoch.order()), firstWindowS);
-            sinceS = Math.min(sinceS, Math.max(firstWindowS, addsLevels(epoch) ? earliestLateS(fromS) : fromS));
+            sinceS = Math.min(
+                    sinceS, Math.max(firstWindowS, build != null && addsLevels(epoch) ? earliestLateS(build) : fromS));
         }
         return sinceS;
     }
@@ -48,7 +49,7 @@ final class OwnersLevels {
         defined.changes().stream().filter(this::addsLevels).forEach(epoch -> {
             LevelMeters build = Objects.requireNonNull(epoch.levels());
             long untilS = build.fromS();
-            long firstS = earliestLateS(untilS);
+            long firstS = earliestLateS(build);
             List<String> awaited = build.meters();
             BucketSet owned = wanted;
             for (long fromS = untilS; fromS > firstS && !owned.isEmpty(); ) {
@@ -78,9 +79,10 @@ final class OwnersLevels {
                 && before.epochs().stream().anyMatch(earlier -> earlier.owners().containsKey(build.version()));
     }
 
-    /** No event that is accepted after the patch has an earlier time. */
-    private long earliestLateS(long patchedS) {
-        return Window.containing(settings.smallestS(), patchedS - LevelHistory.sealDelayS(settings))
+    /** No event that reaches the build in time has an earlier time. */
+    private long earliestLateS(LevelMeters build) {
+        long loggedS = Math.min(build.fromS(), Objects.requireNonNullElse(build.backlogFromS(), Long.MAX_VALUE));
+        return Window.containing(settings.smallestS(), Math.max(0, loggedS - LevelHistory.sealDelayS(settings)))
                 .startS();
     }
 

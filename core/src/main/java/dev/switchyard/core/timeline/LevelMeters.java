@@ -6,20 +6,35 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Says which levels a version's new build defines. It travels in an epoch, so that the ledger and every backup have it.
  * A build has one only if it, or the one that it replaces, defines any.
  *
  * @param fromS when the version took the build; 0 if the cluster had yet to take its first event
+ * @param backlogFromS the tick after which the build before it may have left events to it; null if that is not known
  */
-public record LevelMeters(String version, String build, long fromS, List<LevelSource> sources) {
+public record LevelMeters(
+        String version,
+        String build,
+        long fromS,
+        List<LevelSource> sources,
+        @Nullable Long backlogFromS) {
     private static final Comparator<LevelSource> ORDER = Comparator.comparing(LevelSource::meter)
             .thenComparing(LevelSource::type)
             .thenComparing(LevelSource::fields);
 
     public LevelMeters {
         sources = sources.stream().sorted(ORDER).toList();
+    }
+
+    public LevelMeters(String version, String build, long fromS, List<LevelSource> sources) {
+        this(version, build, fromS, sources, null);
+    }
+
+    public LevelMeters withBacklogFrom(@Nullable Long tickS) {
+        return new LevelMeters(version, build, fromS, sources, tickS);
     }
 
     /** In order. */

@@ -46,11 +46,14 @@ public record Routing(List<Epoch> epochs) {
         return closed() && epochs.stream().allMatch(Epoch::closed);
     }
 
-    /** Whether that one of its epochs does nothing but close the logs, open them again, widen buckets or raise the cluster version. */
+    /** Whether that one of its epochs does nothing but close the logs, open them again, fence the first build, widen buckets or raise the cluster version. */
     public boolean leavesJobsAlone(Epoch epoch) {
         int index = Math.toIntExact(epoch.number() - epochs.get(0).number());
         Epoch before = epochs.get(Math.max(0, index - 1));
-        return before.closed() != epoch.closed()
+        LedgerOrder order = epoch.order();
+        boolean fencesFirstBuild = order != null && order.kind() == LedgerOrder.Kind.FENCE && order.atS() == 0;
+        return fencesFirstBuild
+                || before.closed() != epoch.closed()
                 || before.clusterVersion() != epoch.clusterVersion()
                 || !Objects.equals(before.widths(), epoch.widths());
     }

@@ -7,12 +7,14 @@ import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.control.cluster.NodeReports;
+import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +23,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Follows new builds as workers load them. */
 final class BuildWatch {
@@ -37,7 +41,7 @@ final class BuildWatch {
     }
 
     /** The builds that have now loaded or failed. */
-    List<Change.Loaded> verdicts(long nowMs) {
+    List<Change.Loaded> verdicts(@Nullable LedgerSummary ledger, long nowMs) {
         List<Change.Loaded> verdicts = new ArrayList<>();
         Set<String> loading = new HashSet<>();
         for (JobVersion version : state.config.versions()) {
@@ -46,11 +50,22 @@ final class BuildWatch {
             if (build != null) {
                 loading.add(build.id());
                 judge(version.name(), first ? version.name() : version.trialName(), build.id(), nowMs)
+                        .map(loaded -> withProgress(loaded, ledger))
                         .ifPresent(verdicts::add);
             }
         }
         sinceMs.keySet().retainAll(loading);
         return verdicts;
+    }
+
+    private static Change.Loaded withProgress(Change.Loaded loaded, @Nullable LedgerSummary ledger) {
+        return Stream.ofNullable(ledger)
+                .flatMap(summary -> summary.lanes().stream())
+                .filter(progress -> progress.lane().equals(Lane.owner(loaded.version())))
+                .flatMap(progress -> Arrays.stream(progress.cursorsS()).boxed())
+                .min(Long::compare)
+                .map(loaded::after)
+                .orElse(loaded);
     }
 
     /** The fences that are due. Any sooner, and windows would wait for the new build's workers to start. */

@@ -123,7 +123,7 @@ public final class ControlLeader {
         long nextTickMs = tick();
         if (nowMs >= lookAtMs) {
             lookAtMs = nowMs + LOOK_EVERY_MS;
-            builds.verdicts(nowMs).forEach(this::propose);
+            builds.verdicts(ledger, nowMs).forEach(this::propose);
             builds.fences(nowMs).forEach(this::propose);
             fitter.next(nowMs).ifPresent(this::propose);
             if (!isReliving()) {
