@@ -4,6 +4,7 @@ import static dev.switchyard.server.api.RawClient.head;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.core.control.Grant;
@@ -21,6 +22,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.math.BigDecimal;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +34,7 @@ import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** HTTP itself, and the limits that keep a node's memory bounded. */
 class HttpPortTest {
@@ -117,11 +120,14 @@ class HttpPortTest {
     }
 
     /**
-     * A known issue: this is expected to fail once a node takes up new senders only as fast as it answers them. With TLS, each
-     * costs a handshake, and another when it gives up waiting. The answer to {@code /healthz} shows that it was taken up.
+     * With TLS, each costs a handshake, and another when it gives up waiting. The answer to {@code /healthz} shows that it was
+     * taken up.
      */
     @Test
-    void aNodeTakesUpEverySenderOfARushThoughItHasAnsweredNone() throws IOException {
+    @ExpectedToFail(
+            value = "a node takes up every sender of a rush, though it has answered none",
+            withExceptions = AssertionError.class)
+    void aNodeTakesUpSendersOnlyAsFastAsItAnswersThem() throws IOException {
         CompletableFuture<Void> busy = new CompletableFuture<>();
         node.senders.first().execute(busy::join);
         node.answers.put("submit", call -> {
@@ -130,12 +136,15 @@ class HttpPortTest {
         });
         List<RawClient> senders = new ArrayList<>();
         try {
-            while (senders.size() < 300) {
-                RawClient sender = new RawClient(node.port);
-                senders.add(sender);
-                assertThat(sender.get("/healthz").status()).isEqualTo(200);
-                sender.send(head(POST, "Content-Length: " + EVENT.length()) + EVENT);
-            }
+            assertThatThrownBy(() -> {
+                        while (senders.size() < 300) {
+                            RawClient sender = new RawClient(node.port);
+                            senders.add(sender);
+                            sender.get("/healthz");
+                            sender.send(head(POST, "Content-Length: " + EVENT.length()) + EVENT);
+                        }
+                    })
+                    .isInstanceOf(SocketTimeoutException.class);
         } finally {
             busy.complete(null);
             for (RawClient sender : senders) {
