@@ -10,6 +10,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.host.RatisHost;
 import dev.switchyard.server.api.HttpApi;
+import dev.switchyard.server.api.TrailedRoutes;
 import dev.switchyard.server.api.reads.AdjustedRowsRoute;
 import dev.switchyard.server.api.reads.AdjustmentsRoute;
 import dev.switchyard.server.api.reads.AmbiguousKeys;
@@ -300,6 +301,7 @@ public final class Node implements AutoCloseable {
                 new HistoryCopy.Cluster(control, backups, reads),
                 control.archiveProgress()))::look);
         routes.addAll(new AdjustedRowsRoute(ledger, settings).routes(reads));
+        routes.replaceAll(new TrailedRoutes(control::note, Loop::nowMs)::around);
         keep(new HttpApi(senders, tls == null ? null : tls.server(), services, routes))
                 .listen(config.bindHost(), port, connections);
         // Last, so that it comes first: meanwhile the node still answers what it has begun.

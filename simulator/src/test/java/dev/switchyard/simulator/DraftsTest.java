@@ -188,6 +188,42 @@ class DraftsTest {
         assertThat(book.open().unfinished()).isEqualTo(Unfinished.NONE);
     }
 
+    @Test
+    void aLaterRequestEndsTheEarlierOnlyOnceItHasFoundADifferenceOrEnds() {
+        book.raiseVersion();
+        long earlier = book.begin(BOTH, "v2-b1", 100);
+        long refused = book.begin(BOTH, "v3-b2", 100);
+        book.stage(refused, List.of());
+        book.take(new Revise.Drop(refused));
+        assertThat(open()).containsExactly(earlier);
+
+        long differing = book.begin(BOTH, "v3-b2", 100);
+        book.stage(earlier, change(HOUR, "a", -7));
+        assertThat(open()).containsExactly(earlier, differing);
+        book.stage(differing, change(HOUR, "a", -6));
+        assertThat(open()).containsExactly(differing);
+
+        book.swap(book.begin(BOTH, "v1-b0", 100), 1);
+        book.swap(differing, 1);
+        assertThat(book.shown()).isEmpty();
+        assertThat(book.open().heads()).extracting(Head::build).containsExactly("v1-b0");
+    }
+
+    @Test
+    void oneThatIsBeingPublishedIsNeitherAbandonedNorHandedOverAndInvoicesWaitForIt() {
+        book.raiseVersion();
+        long draft = book.begin(BOTH, "v2-b1", 100);
+        IntStream.range(0, 40).forEach(i -> book.stage(draft, change(HOUR, "t" + i, -1)));
+        book.swap(draft, 1);
+
+        book.abandon(BOTH, 100);
+        book.take(new Revise.HandOver(new Revise.Asked(BOTH, "v3-b2", 100)));
+
+        assertThat(open()).containsExactly(draft);
+        assertThat(book.standing("t1", HOUR).awaited()).isNotNull();
+        assertThat(book.open().heads()).isEmpty();
+    }
+
     private boolean backfill(Window window, String tenant) {
         return book.backfill(AdjustmentBlock.backfilled(
                 window, "v1", row(tenant, Aggregate.SUM, 1).encode()));

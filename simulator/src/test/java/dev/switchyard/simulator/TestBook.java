@@ -19,6 +19,7 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Json;
@@ -50,6 +51,10 @@ final class TestBook {
     TestBook(Settings settings) {
         this.settings = settings;
         timeline = Timeline.EMPTY.withEpoch(Map.of("v1", BucketSet.ALL), Map.of(), settings);
+    }
+
+    void raiseVersion() {
+        timeline = timeline.withClusterVersion(ClusterVersion.NEWEST, settings);
     }
 
     RevisionBook open() {

@@ -81,6 +81,9 @@ class OperatorCommandsTest {
 
         JsonNode other = CLUSTER.done("audit", "2s", start, "--version", "tenfold", "--tenant", "even");
         assertThat(other.path("differences")).hasSize(1);
+        assertThat(other.path("rows").asInt())
+                .as("the node compares only that tenant")
+                .isOne();
         assertThat(other.at("/differences/0/owner_sum").asText()).isEqualTo("110");
         assertThat(other.at("/differences/0/other_sum").asText()).isEqualTo("1100");
         assertThat(CLUSTER.run("audit", "2s", start, "--version", "tenfold")

@@ -7,6 +7,7 @@ import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Owners;
 import dev.switchyard.client.api.Row;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.server.audit.AuditReport;
 import dev.switchyard.server.audit.AuditReport.Difference;
@@ -17,6 +18,7 @@ import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +47,10 @@ public final class AuditCommand extends ClusterCommand {
     @Option(names = "--tenant", paramLabel = "TENANT", description = "Show this tenant's totals and differences.")
     private @Nullable String tenant;
 
-    @Option(names = "--limit", paramLabel = "N", description = "Differences to print. Default: 20. JSON has all.")
+    @Option(
+            names = "--limit",
+            paramLabel = "N",
+            description = "Differences to print. Default: 20. JSON has all that the node lists.")
     private int limit = 20;
 
     /** The part of a window's reply that says where it came from. */
@@ -55,7 +60,7 @@ public final class AuditCommand extends ClusterCommand {
      * @param ownedBuckets by owner
      * @param builds by owner, those that made its commits
      * @param totals the tenant's rows in the ledger; null unless a tenant was named
-     * @param rows of all tenants
+     * @param rows how many were compared
      */
     private record Result(
             String window,
@@ -80,14 +85,28 @@ public final class AuditCommand extends ClusterCommand {
             throw Failure.wrongCall("--limit must be 1 or more");
         }
         Operator operator = connect();
-        AuditReport report = operator.getOnce(
-                path + "/audit" + (version == null ? "" : "?version=" + ClusterApi.escape(version)),
-                TIMEOUT,
-                AuditReport.class);
+        AuditReport report = audit(operator, path);
         String fewRows = tenant == null ? "?buckets=0-0" : "?tenant=" + ClusterApi.escape(tenant);
         Provenance provenance = Operator.convert(operator.get(path + fewRows), Provenance.class);
         Result result = combine(report, provenance, Operator.convert(operator.get(path + "/owners"), Owners.class));
         return out.result(result, origin(result) + totals(result) + "\n" + differences(result));
+    }
+
+    private AuditReport audit(Operator operator, String window) {
+        StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
+        if (version != null) {
+            query.add("version=" + ClusterApi.escape(version));
+        }
+        if (tenant != null && operator.get("/v1/status").path("cluster_version").asInt() >= ClusterVersion.SECOND) {
+            query.add("tenant=" + ClusterApi.escape(tenant));
+            return operator.getOnce(window + "/audit" + query, TIMEOUT, AuditReport.class);
+        }
+        AuditReport all = operator.getOnce(window + "/audit" + query, TIMEOUT, AuditReport.class);
+        if (tenant != null && all.differing() > all.differences().size()) {
+            throw Failure.refused(
+                    "more rows differ than the node lists, so this tenant's are not known; run it again after `upgrade finalize`");
+        }
+        return all;
     }
 
     private Instant parseStart() {
@@ -117,7 +136,7 @@ public final class AuditCommand extends ClusterCommand {
                 tenant == null ? null : provenance.totals(),
                 report.builds(),
                 report.rows(),
-                differences.size(),
+                differences.size() + report.differing() - report.differences().size(),
                 differences);
     }
 
@@ -188,6 +207,14 @@ public final class AuditCommand extends ClusterCommand {
                         row.ownerSum(),
                         row.otherCount(),
                         row.otherSum()));
-        return headline + table + (result.differing() > limit ? "These are the largest. --json lists them all." : "");
+        int listed = result.differences().size();
+        return headline
+                + table
+                + (result.differing() > Math.min(limit, listed)
+                        ? "These are the largest. --json lists "
+                                + (listed < result.differing()
+                                        ? Text.count(listed, "difference") + ", and --tenant any tenant's."
+                                        : "them all.")
+                        : "");
     }
 }

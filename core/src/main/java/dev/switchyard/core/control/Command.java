@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.Deploy.class, name = "deploy"),
     @JsonSubTypes.Type(value = Command.Patch.class, name = "patch"),
     @JsonSubTypes.Type(value = Command.Retire.class, name = "retire"),
+    @JsonSubTypes.Type(value = Command.Note.class, name = "note"),
     @JsonSubTypes.Type(value = Command.KeepBuild.class, name = "keep_build"),
     @JsonSubTypes.Type(value = Command.RampSet.class, name = "ramp_set"),
     @JsonSubTypes.Type(value = Command.RampStart.class, name = "ramp_start"),
@@ -97,6 +98,9 @@ public sealed interface Command {
 
     /** A node sends it before it restates with the build, which then computes those windows' backfills for good. */
     record KeepBuild(String version, String build) implements Command {}
+
+    /** Only for the trail: an operator's call that control does not carry out. */
+    record Note(String action, String detail) implements Command {}
 
     /**
      * One step, by hand and with no guard. It ends any plan.

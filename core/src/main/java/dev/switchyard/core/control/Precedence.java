@@ -69,6 +69,7 @@ public record Precedence(Map<String, Long> revisions) {
     static @Nullable String subject(Command command) {
         if (command instanceof Command.Deploy
                 || command instanceof Command.KeepBuild
+                || command instanceof Command.Note
                 || command instanceof Command.DeclareCurrent
                 || command instanceof Command.FinalizeUpgrade
                 || command instanceof Command.OpenRestored

@@ -171,6 +171,9 @@ final class Rules {
             return versions.retire(retire.version(), order.objection());
         } else if (command instanceof Command.KeepBuild keep) {
             return versions.keep(keep.version(), keep.build());
+        } else if (command instanceof Command.Note note) {
+            state.note(actor, note.action(), note.detail(), null);
+            return Outcome.done("noted", Map.of());
         } else if (command instanceof Command.RampSet set) {
             EndingLevels.requireLeave(state, set);
             return ramps.set(set.endingLevels(false), order.buckets(), order.objection());

@@ -63,7 +63,7 @@ final class Reconciler {
             throw mayHaveEffect
                     ? Obstacle.unsure(
                             e.getMessage()
-                                    + ". It counts wholly or not at all; run it again, since invoices that it would change wait for it")
+                                    + ". It counts wholly or not at all; run it again. Invoices wait only where it has recorded a difference")
                     : e;
         }
 

@@ -7,6 +7,7 @@ import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -82,9 +83,10 @@ final class RestateBounds {
     /** Whether a recompute has given all of the window to that build, so that only its sealed parts need restating. */
     static boolean isRecomputedBy(Target cut, String version, String build, List<Head> heads, Recomputes known) {
         Window window = cut.span();
-        boolean restatedOtherwise = heads.stream()
-                .map(head -> new Target(cut.fromS(), cut.untilS(), cut.tenant() == null ? head.tenant() : cut.tenant()))
-                .flatMap(cells -> Head.of(cells, heads).stream())
+        List<Head> computed =
+                heads.stream().filter(head -> !head.onlyBackfills()).toList();
+        boolean restatedOtherwise = Stream.concat(speakers(cut, heads), speakers(cut, computed))
+                .flatMap(Optional::stream)
                 .anyMatch(head -> !head.build().equals(build));
         Set<String> owners =
                 known.timeline().routing().at(window.startS()).owners().keySet();
@@ -109,13 +111,23 @@ final class RestateBounds {
             Window wider = covering(widest, cut);
             boolean completed = Recount.within(cut, settings.smallestS())
                     .filter(small -> small.startS() < span.startS() || small.startS() >= span.endS())
-                    .allMatch(small -> Head.of(asked.over(small), heads)
-                            .filter(last -> last.build().equals(build))
+                    .flatMap(small -> speakers(asked.over(small), heads))
+                    .allMatch(last -> last.filter(head -> head.build().equals(build) && !head.onlyBackfills())
                             .isPresent());
             if (completed && isPossible.test(wider)) {
                 widest = wider;
             }
         }
         return widest;
+    }
+
+    /** The newest head of each tenant that has its own, and that of the others. */
+    private static Stream<Optional<Head>> speakers(Target cells, List<Head> heads) {
+        Stream<Target> single = heads.stream()
+                .filter(head -> cells.tenant() == null
+                        && head.tenant() != null
+                        && head.target().holds(cells.span()))
+                .map(head -> head.target().over(cells.span()));
+        return Stream.concat(Stream.of(cells), single).distinct().map(some -> Head.of(some, heads));
     }
 }

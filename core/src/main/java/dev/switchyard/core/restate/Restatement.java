@@ -8,6 +8,7 @@ import dev.switchyard.core.level.LevelHistory;
 import dev.switchyard.core.revision.AbsentOwners;
 import dev.switchyard.core.revision.Cells;
 import dev.switchyard.core.revision.Cut;
+import dev.switchyard.core.revision.Draft;
 import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.revision.Target;
@@ -60,6 +61,9 @@ public record Restatement(RestateHost node, String version, Build build) {
                             + " If that is meant, add --end-levels (end_levels=true)");
         }
         Revise.Asked request = new Revise.Asked(target, build.id(), sentS);
+        if (!dryRun) {
+            requireNoWiderRival(request, cut);
+        }
         // The build may make rows of events that have none so far.
         if (seemsMisspelt(target, cells, cut) && new Reconciler(node, cells, List.of(recount), request).dryRun() == 0) {
             throw Obstacle.refused("the tenant '" + target.tenant()
@@ -89,6 +93,20 @@ public record Restatement(RestateHost node, String version, Build build) {
                 throw Obstacle.refused(
                         "the windows before %s have expired, so the levels that %s starts there would never bill; restate from then on, and send what was running at that time"
                                 .formatted(Instant.ofEpochSecond(run.toS() - kept * sizeS), version));
+            }
+        }
+    }
+
+    /** One tenant's restatement would end it, and so hold up every other tenant. */
+    private static void requireNoWiderRival(Revise.Asked request, Cut cut) {
+        for (Draft draft : cut.drafts()) {
+            Revise.Asked other = draft.plan().asked();
+            if (other != null
+                    && other.target().tenant() == null
+                    && request.target().tenant() != null
+                    && draft.rivals(request)) {
+                throw Obstacle.refused("`restate " + other.target().options() + "` is under way for all tenants, with "
+                        + other.build() + ". Wait for it, or if it has failed, run it again or with --abandon");
             }
         }
     }
@@ -179,11 +197,13 @@ public record Restatement(RestateHost node, String version, Build build) {
                         .reduce(Cells.NONE, Cells::union),
                 "no backfill could start or stop it there. Deploy a version that defines all of the span's levels, and name that one");
         for (Target both : parts) {
-            Cut after = node.revise(new Revise.HandOver(new Revise.Asked(both, build.id(), sentS)));
-            if (Head.of(both, after.heads())
-                    .filter(head -> head.build().equals(build.id()))
-                    .isEmpty()) {
-                throw Obstacle.unsure("a later `restate` of these windows, or a patch of " + version
+            Revise.Asked request = new Revise.Asked(both, build.id(), sentS);
+            Cut after = node.revise(new Revise.HandOver(request));
+            if (after.drafts().stream().anyMatch(draft -> draft.rivals(request))
+                    || Head.of(both, after.heads())
+                            .filter(head -> head.build().equals(build.id()))
+                            .isEmpty()) {
+                throw Obstacle.unsure("another `restate` of these windows, or a patch of " + version
                         + ", came first; run it again if it is still wanted");
             }
         }

@@ -34,6 +34,18 @@ public record Draft(Revise.Begin plan, List<Pass> passes, int slices, Cells over
         return plan.draft();
     }
 
+    /** Whether an operator has asked for it, in some of those cells. */
+    public boolean restates(Target target) {
+        return plan.asked() != null && plan.asked().target().overlaps(target);
+    }
+
+    /** Whether only one of the two can have its way. */
+    public boolean rivals(Revise.Asked other) {
+        return plan.asked() != null
+                && restates(other.target())
+                && !plan.asked().build().equals(other.build());
+    }
+
     /** Those of the present pass. */
     public Cells due() {
         return passes.get(passes.size() - 1).cells;

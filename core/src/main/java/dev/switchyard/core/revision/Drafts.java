@@ -5,6 +5,7 @@ import dev.switchyard.core.adjustment.AdjustmentBook;
 import dev.switchyard.core.adjustment.AdjustmentKeys;
 import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.adjustment.SortedStore;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -54,6 +55,12 @@ final class Drafts {
         return !publishing.all().isEmpty();
     }
 
+    boolean isPublishingIn(Target target) {
+        return publishing.all().stream()
+                .flatMap(under -> find(under.draft).stream())
+                .anyMatch(draft -> draft.restates(target));
+    }
+
     AdjustmentView published() {
         return adjustments.view().through(isPublishing() ? publishing.all().get(0).afterPosition : Long.MAX_VALUE);
     }
@@ -81,6 +88,9 @@ final class Drafts {
                 Cells all = draft.plan().cells();
                 Cells changed = all.intersection(Cells.of(all.runs(), Tenants.of(step.changed())));
                 revisions.add(new Order(asked.target(), changed, null, null, Order.State.OPEN));
+                if (!step.changed().equals(BucketSet.NONE)) {
+                    dropEarlierRivalsOf(draft);
+                }
             }
         });
     }
@@ -90,11 +100,20 @@ final class Drafts {
         if (draft == null || draft.passes().size() != step.pass() || isPublishing()) {
             return;
         }
+        dropEarlierRivalsOf(draft);
         if (draft.overtaken().any()) {
             open.replaceIf(draft::equals, same -> same.withNextPass(timeS));
         } else {
             publishing.add(new Publication(draft.id(), adjustments.view().newest(), 0, 0));
         }
+    }
+
+    /** The later request wins, but only once it has an effect, so one that is refused has ended no other. */
+    private void dropEarlierRivalsOf(Draft later) {
+        Revise.Asked asked = later.plan().asked();
+        List<Draft> earlier =
+                open.all().stream().takeWhile(draft -> draft.id() != later.id()).toList();
+        drop(draft -> asked != null && draft.rivals(asked) && earlier.contains(draft));
     }
 
     void publishSome(long timeS, long leastPosition) {

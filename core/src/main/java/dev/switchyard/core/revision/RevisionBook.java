@@ -110,11 +110,11 @@ public final class RevisionBook {
             revisions.confirmLevels(word.fromS(), settings.windowsS());
         } else if (step instanceof Revise.GiveUp lost) {
             revisions.flaws.add(lost.flaw());
-        } else if (step instanceof Revise.Abandon abandon && admit(abandon.asked())) {
+        } else if (step instanceof Revise.Abandon abandon && overrule(abandon.asked())) {
             revisions.abandon(abandon.asked().target().cells(settings.windowsS()));
         } else if (step instanceof Revise.HandOver over
                 && !isReplaced(over.asked().builds())
-                && admit(over.asked())) {
+                && overrule(over.asked())) {
             revisions.addHead(over.asked().target(), over.asked().build(), true);
         }
         dropUnwanted();
@@ -126,18 +126,27 @@ public final class RevisionBook {
         }
     }
 
-    /** The newest request wins. That needs no guess at whether an earlier one's node is alive. */
     private boolean admit(Revise.Asked asked) {
-        if (!revisions.admit(asked, ledger.timeS().getAsLong())) {
+        return hasFirstRules()
+                ? overrule(asked)
+                : revisions.admit(asked, ledger.timeS().getAsLong());
+    }
+
+    /**
+     * The newest request wins. That needs no guess at whether an earlier one's node is alive. But nothing stops a publication,
+     * which would undo the request.
+     */
+    private boolean overrule(Revise.Asked asked) {
+        if ((!hasFirstRules() && drafts.isPublishingIn(asked.target()))
+                || !revisions.admit(asked, ledger.timeS().getAsLong())) {
             return false;
         }
-        drafts.drop(draft -> {
-            Revise.Asked earlier = draft.plan().asked();
-            return earlier != null
-                    && earlier.target().overlaps(asked.target())
-                    && !earlier.build().equals(asked.build());
-        });
+        drafts.drop(draft -> draft.rivals(asked));
         return true;
+    }
+
+    private boolean hasFirstRules() {
+        return ledger.routing().get().clusterVersion() < ClusterVersion.SECOND;
     }
 
     /** Every change ends with this, so a draft that is open may be swapped in. */

@@ -78,4 +78,17 @@ class RestateBoundsTest {
         assertThat(RestateBounds.widened(Target.of(ASKED), "v2-b1", EARLIER, SETTINGS, span -> false))
                 .isEqualTo(ASKED);
     }
+
+    @Test
+    void aSpanIsNotWidenedOverATenantsOwnRestatementOrAHandOver() {
+        Head tenants = new Head(2, new Target(0, 24, "acme"), "v3", "v3-b2");
+        Head handOver = new Head(2, 0, 24, "v3", "v3-b2", null, true);
+
+        assertThat(RestateBounds.widened(
+                        Target.of(ASKED), "v2-b1", List.of(EARLIER.get(0), tenants), SETTINGS, span -> true))
+                .isEqualTo(ASKED);
+        assertThat(RestateBounds.widened(
+                        Target.of(ASKED), "v3-b2", List.of(EARLIER.get(0), handOver), SETTINGS, span -> true))
+                .isEqualTo(ASKED);
+    }
 }

@@ -99,6 +99,9 @@ final class ControlRoutes {
 
     private CompletableFuture<Response> command(Request request) {
         Command command = request.json(Command.class);
+        if (command instanceof Command.Note) {
+            throw Problem.badRequest("only a node can add a note to the trail");
+        }
         Grant grant = request.grant();
         long given = request.number("revision", 0, Long.MAX_VALUE, -1);
         // Stopping a ramp is urgent, and one that lands late only keeps traffic off a candidate.

@@ -5,6 +5,7 @@ import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.Totals;
 import dev.switchyard.core.ledger.reply.WindowHeader;
+import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowShare;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.rows.WindowTables;
@@ -12,6 +13,7 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.archive.ArchiveReplays;
@@ -64,12 +66,12 @@ public final class Audits {
         return Route.get(
                         "/v1/windows/{size}/{start}/audit",
                         Access.OPERATE,
-                        request -> audit(request.window(settings), request.optional("version"))
+                        request -> audit(request.window(settings), request.optional("version"), request.visibleTenant())
                                 .thenApplyAsync(Response::json, pool))
-                .withQuery("version");
+                .withQuery("version", "tenant");
     }
 
-    private CompletableFuture<AuditReport> audit(Window window, @Nullable String version) {
+    private CompletableFuture<AuditReport> audit(Window window, @Nullable String version, @Nullable String tenant) {
         return ledger.window(window, Selection.ALL, Duration.ZERO).thenCompose(view -> {
             WindowHeader header = view.header();
             if (header == null) {
@@ -82,13 +84,19 @@ public final class Audits {
             return ledger.owners(window)
                     .thenCompose(epoch -> ledger.summary()
                             .thenComposeAsync(
-                                    now -> compare(header, view.totals(), epoch.orElseThrow(), now.logs(), version),
+                                    now -> compare(
+                                            header, view.totals(), epoch.orElseThrow(), now.logs(), version, tenant),
                                     pool));
         });
     }
 
     private CompletableFuture<AuditReport> compare(
-            WindowHeader header, Totals totals, Epoch epoch, int logs, @Nullable String version) {
+            WindowHeader header,
+            Totals totals,
+            Epoch epoch,
+            int logs,
+            @Nullable String version,
+            @Nullable String tenant) {
         Map<String, String> builds = new TreeMap<>();
         List<Replay> orders = new ArrayList<>();
         Window window = header.window();
@@ -142,10 +150,20 @@ public final class Audits {
                                             epoch,
                                             "audit",
                                             header.asOfS(),
-                                            own,
-                                            again.of(window),
+                                            rowsOf(tenant, own),
+                                            rowsOf(tenant, again.of(window)),
                                             MOST_LISTED));
                         },
                         pool);
+    }
+
+    private static RowTable rowsOf(@Nullable String tenant, RowTable all) {
+        if (tenant == null) {
+            return all;
+        }
+        Bytes name = Bytes.utf8(tenant);
+        RowTable own = new RowTable();
+        own.addAll(RowReader.rowsWhere(row -> row.tenantBytes().equals(name), all.encode()));
+        return own;
     }
 }

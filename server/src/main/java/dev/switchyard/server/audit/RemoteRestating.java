@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -56,6 +57,8 @@ public final class RemoteRestating implements RestateHost {
         }
     }
 
+    static final String REVOKED = "the token has been revoked";
+
     final RemoteLedger ledger;
 
     private final Settings settings;
@@ -63,6 +66,7 @@ public final class RemoteRestating implements RestateHost {
     private final Replays replays;
     private final Limits limits;
     private final Caller caller;
+    private final BooleanSupplier isAllowed;
 
     public RemoteRestating(
             Settings settings,
@@ -72,12 +76,35 @@ public final class RemoteRestating implements RestateHost {
             Executor pool,
             Limits limits,
             Caller caller) {
+        this(settings, link, ledger, new Replays(groups, pool), limits, caller, () -> true);
+    }
+
+    private RemoteRestating(
+            Settings settings,
+            ClusterLink link,
+            RemoteLedger ledger,
+            Replays replays,
+            Limits limits,
+            Caller caller,
+            BooleanSupplier isAllowed) {
         this.settings = settings;
         this.link = link;
         this.ledger = ledger;
         this.limits = limits;
         this.caller = caller;
-        replays = new Replays(groups, pool);
+        this.replays = replays;
+        this.isAllowed = isAllowed;
+    }
+
+    /** For one operator's request. Once its token is revoked, it can only drop its draft. */
+    RemoteRestating onlyWhile(BooleanSupplier allowed) {
+        return new RemoteRestating(settings, link, ledger, replays, limits, caller, allowed);
+    }
+
+    private void requireAllowed() {
+        if (!isAllowed.getAsBoolean()) {
+            throw Obstacle.refused(REVOKED);
+        }
     }
 
     static RemoteRestating blocking(
@@ -149,6 +176,9 @@ public final class RemoteRestating implements RestateHost {
 
     @Override
     public Cut revise(Revise step) {
+        if (!(step instanceof Revise.Drop)) {
+            requireAllowed();
+        }
         return await(ledger.adjustments().revise(step));
     }
 
@@ -180,6 +210,7 @@ public final class RemoteRestating implements RestateHost {
 
     @Override
     public Supplier<WindowTables> startReplay(String version, Build build, List<Task.Scope> scopes, RowShare rows) {
+        requireAllowed();
         List<Replay> orders = IntStream.range(0, scopes.size())
                 .mapToObj(log -> new Replay(
                         log,

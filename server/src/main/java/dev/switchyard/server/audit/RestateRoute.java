@@ -2,6 +2,7 @@ package dev.switchyard.server.audit;
 
 import dev.switchyard.core.restate.Obstacle;
 import dev.switchyard.core.restate.RestateProgress;
+import dev.switchyard.core.restate.RestateReport;
 import dev.switchyard.core.restate.Restatement;
 import dev.switchyard.core.revision.Cells;
 import dev.switchyard.core.revision.Cut;
@@ -111,6 +112,11 @@ public final class RestateRoute implements AutoCloseable {
         return afterItsSecond(asked.sentS())
                 .thenCompose(passed -> node.ledger.adjustments().revise(new Revise.Abandon(asked)))
                 .thenApply(cut -> {
+                    if (cut.drafts().stream().anyMatch(draft -> draft.rivals(asked))) {
+                        throw new Problem(
+                                409,
+                                "nothing was abandoned: a `restate` of these windows is taking effect already, or a later one came first. Once it has ended, restate them with the version that you want");
+                    }
                     if (cut.due().stream()
                             .anyMatch(order ->
                                     order.recompute() == null && order.cells().meets(cells))) {
@@ -145,13 +151,30 @@ public final class RestateRoute implements AutoCloseable {
         boolean dryRun = request.flag("dry_run");
         boolean mayEndLevels = request.flag("end_levels");
         long sentS = sentS(request);
-        Supplier<Object> work = () -> restatement.run(target, dryRun, mayEndLevels, sentS);
+        Supplier<Object> work = () -> {
+            RestateReport report = restatement.run(target, dryRun, mayEndLevels, sentS);
+            if (!request.isAllowed().getAsBoolean()) {
+                throw Obstacle.unsure(RemoteRestating.REVOKED);
+            }
+            return report;
+        };
         return dryRun ? inTurn(work) : afterItsSecond(sentS).thenCompose(passed -> inTurn(work));
     }
 
     /** The ledger refuses what was sent in an earlier second than another began in. So none may begin in the second of its sending. */
     private CompletableFuture<?> afterItsSecond(long sentS) {
-        return node.ledger.adjustments().awaitTickAfter(sentS, TICK_PATIENCE);
+        return node.ledger
+                .adjustments()
+                .awaitTickAfter(sentS, TICK_PATIENCE)
+                .thenCompose(waited -> node.ledger.summary())
+                .thenAccept(ledger -> {
+                    if (ledger.timeS() <= sentS) {
+                        throw new Problem(
+                                503,
+                                "the ledger's log time has not passed " + Instant.ofEpochSecond(sentS)
+                                        + ", so this cannot be put in order with other calls; see `status`, and run it again");
+                    }
+                });
     }
 
     /** For windows whose build fails on a backfill, or is gone.  */
@@ -176,7 +199,7 @@ public final class RestateRoute implements AutoCloseable {
         if (build == null) {
             throw new Problem(409, version + " is retired or was never deployed");
         }
-        return new Restatement(node, version, build);
+        return new Restatement(node.onlyWhile(request.isAllowed()), version, build);
     }
 
     private Target target(Request request) {

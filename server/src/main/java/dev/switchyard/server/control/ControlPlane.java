@@ -21,6 +21,7 @@ import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Release;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicaHost;
@@ -51,12 +52,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's part in control: its copy of what control has decided, the operator's calls, and its replica of the control
  * group if it has one. Make it before the replicas are opened, give them {@link #machine}, and then {@link #start} it.
  */
 public final class ControlPlane implements ClusterLink, ControlClient, AutoCloseable {
+    private static final Logger LOG = LoggerFactory.getLogger(ControlPlane.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration BUILD_TIMEOUT = Duration.ofSeconds(75);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(4);
@@ -243,6 +247,16 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     @Override
     public CompletableFuture<Outcome> keepBuild(String version, String build) {
         Request request = new Request(UUID.randomUUID().toString(), "(cluster)", new Command.KeepBuild(version, build));
+        return ask(Methods.EXECUTE, CALL_TIMEOUT, request, Outcome.class);
+    }
+
+    /** While control's leader may be of release 0.5, only this node's log can have it. */
+    public CompletableFuture<Outcome> note(String actor, Command.Note note) {
+        Request request = new Request(UUID.randomUUID().toString(), actor, note);
+        if (timeline().routing().clusterVersion() < ClusterVersion.SECOND) {
+            LOG.info("For the trail: {}", Json.MAPPER.valueToTree(request).toString());
+            return CompletableFuture.completedFuture(Outcome.done("logged", Map.of()));
+        }
         return ask(Methods.EXECUTE, CALL_TIMEOUT, request, Outcome.class);
     }
 

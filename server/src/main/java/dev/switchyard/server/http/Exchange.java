@@ -113,8 +113,13 @@ final class Exchange {
             Bytes whole = new Bytes(body, 0, (int) received);
             Route route = match.route();
             // The token may have been revoked while the body was on its way.
-            Request request =
-                    new Request(router.authorize(route, head), match.parameters(), head.headers(), whole, network);
+            Request request = new Request(
+                    router.authorize(route, head),
+                    match.parameters(),
+                    head.headers(),
+                    whole,
+                    network,
+                    () -> isAllowed(route));
             CompletableFuture<Response> answer = route.handler().handle(request);
             return (route.method().equals("GET") ? answer.thenApply(read -> whileAllowed(route, read)) : answer)
                     .exceptionally(Exchange::explain);
@@ -126,6 +131,15 @@ final class Exchange {
         } finally {
             dropBody(); // As soon as the route has read it, and not only once it has answered.
             holdOnly((int) Math.min(received, heldBytes));
+        }
+    }
+
+    private boolean isAllowed(Route route) {
+        try {
+            router.authorize(route, head);
+            return true;
+        } catch (Problem revoked) {
+            return false;
         }
     }
 

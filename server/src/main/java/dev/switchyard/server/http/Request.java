@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,14 +28,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parameters those of the path and of the query, decoded
  * @param network the thread of its connection
+ * @param isAllowed whether its token still holds, for work that takes long. Any thread may ask.
  */
-public record Request(Grant grant, Map<String, String> parameters, HttpHeaders headers, Bytes body, Executor network) {
+public record Request(
+        Grant grant,
+        Map<String, String> parameters,
+        HttpHeaders headers,
+        Bytes body,
+        Executor network,
+        BooleanSupplier isAllowed) {
     private static final Duration MAX_WAIT = Duration.ofSeconds(60);
     /** The plus sign of an offset arrives as a space when a query is typed by hand. */
     private static final Pattern LOST_PLUS = Pattern.compile("(?<=:\\d\\d(\\.\\d{1,9})?) (?=\\d)");
 
     public Request withBody(Bytes other) {
-        return new Request(grant, parameters, headers, other, network);
+        return new Request(grant, parameters, headers, other, network, isAllowed);
     }
 
     public @Nullable String optional(String name) {

@@ -38,6 +38,6 @@ class RequestTest {
 
     private static Request withBody(Object body) {
         Grant operator = new Grant("ops", Grant.Role.OPERATE, null);
-        return new Request(operator, Map.of(), EmptyHttpHeaders.INSTANCE, Json.encode(body), Runnable::run);
+        return new Request(operator, Map.of(), EmptyHttpHeaders.INSTANCE, Json.encode(body), Runnable::run, () -> true);
     }
 }

@@ -156,7 +156,8 @@ final class Gateway {
                 .orElseThrow();
         // One token's many reads would wait for each other, by the real clock.
         Grant grant = new Grant("token-" + ++requests, Grant.Role.OPERATE, null);
-        Request request = new Request(grant, call.parameters(), EmptyHttpHeaders.INSTANCE, call.body(), Runnable::run);
+        Request request = new Request(
+                grant, call.parameters(), EmptyHttpHeaders.INSTANCE, call.body(), Runnable::run, () -> true);
         var unused = CompletableFuture.completedFuture(request)
                 .thenCompose(route.handler()::handle)
                 .whenComplete((response, failure) -> node.machine.after(

@@ -1,0 +1,11 @@
+# Two restatements had no order while log time stood still
+
+**Found by** a model.
+
+**How it showed.** By reading: the earlier could land last, and win.
+
+**Cause.** A request waited 5 s for its second to pass, and then went on regardless.
+
+**Fix.** It gets 503 instead.
+
+**Test.** `RestateAccessTest.aRequestWhoseSecondDoesNotPassIsNotTaken`.
