@@ -119,7 +119,7 @@ final class EventFile implements Closeable {
             nested.end(pieces);
             ended = true;
         } else if (isPipe && !zipped && lines.isDrained()) {
-            nested.pause(pieces);
+            nested.pause(pieces, notes);
         }
     }
 

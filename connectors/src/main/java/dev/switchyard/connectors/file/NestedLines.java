@@ -3,6 +3,7 @@ package dev.switchyard.connectors.file;
 import dev.switchyard.connectors.file.Lines.Line;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ final class NestedLines {
     private @Nullable Line doubted;
     private boolean doubtedAtStart;
     private boolean wasSent;
+    private boolean valueAwaited;
+    private boolean doubtedAsValue;
     private List<Piece> held = List.of();
 
     /** The problem of the line after the doubted one, if that did not decide. */
@@ -43,17 +46,29 @@ final class NestedLines {
         } else if (isEvent && doubtsNext) {
             doubted = line;
             doubtedAtStart = atStart;
+            doubtedAsValue = valueAwaited;
             held = found;
         } else {
             pieces.addAll(found);
         }
         atStart = false;
+        valueAwaited = line.awaitsValue();
         doubtsNext = !isEvent && line.mayBeJson();
     }
 
-    /** A live pipe's first line may be its last for a long time. Only an indent then speaks against it. */
-    void pause(List<Piece> pieces) {
-        if (doubted != null && doubtedAtStart && !doubted.isIndented()) {
+    /**
+     * A live pipe's line may be its last for a long time. Only an indent, or a neighbour that fits, then speaks against it.
+     *
+     * @param notes hears of a line that is still kept back
+     */
+    void pause(List<Piece> pieces, Consumer<String> notes) {
+        if (doubted == null || wasSent) {
+            return;
+        }
+        if (doubted.isIndented() || doubtedAsValue || !following.isEmpty()) {
+            notes.accept("Line " + doubted.number()
+                    + " may be inside a damaged event, so it is not sent until another line or the end comes.");
+        } else {
             pieces.addAll(held);
             held = List.of();
             wasSent = true;

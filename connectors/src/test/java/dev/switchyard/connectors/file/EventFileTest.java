@@ -150,6 +150,19 @@ class EventFileTest {
     }
 
     @Test
+    @Timeout(30)
+    void norDoesTheEventAfterALineThatAwaitsNoValue() throws IOException {
+        try (PipedOutputStream writer = new PipedOutputStream();
+                InputStream pipe = new PipedInputStream(writer)) {
+            writer.write((EVENT + "\n{\"id\":\"cut\n" + EVENT + "\n").getBytes(UTF_8));
+
+            assertThat(open(pipe, null).next())
+                    .map(piece -> piece.problem() == null)
+                    .containsExactly(true, false, true);
+        }
+    }
+
+    @Test
     void aFirstLineThatWasSentInAPauseIsNamedOnceTheNextShowsThatItWasNested() throws IOException {
         List<String> pieces = read(new CountingStream(trickle((EVENT + "\n}\n").getBytes(UTF_8))));
 
