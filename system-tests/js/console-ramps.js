@@ -130,6 +130,30 @@ test("a tenant that has gone quiet does not look like a typo", async () => {
   await lookUp("quiet");
 });
 
+test("usage that may still change, or lacks corrections, says so", async () => {
+  await withReply("/v1/usage", (usage) => { usage.lacks_corrections_after = "2020-01-02T03:04:05Z"; }, async () => {
+    await lookUp("twice");
+    await sees("#period-totals", "not sealed");
+    await sees("#period-totals", "corrections after 2020-01-02 03:04:05");
+  });
+});
+
+test("events are listed with all their data, a page at a time, for times as the page writes them", async (t) => {
+  t.after(() => lookUp("quiet"));
+  const time = new Date();
+  await call("/v1/events", Array.from({ length: 101 }, (_, i) =>
+    ({ specversion: "1.0", id: `${i}`, source: "console", subject: "listed", type: "http", time, data: i ? { value: 5, usage: { bytes: 1200 } } : 34 })));
+  await page.getByLabel("Tenant").fill("listed ");
+  await page.getByLabel("From", { exact: true }).fill(time.toISOString().slice(0, 19).replace("T", " "));
+  await page.getByLabel("To", { exact: true }).fill(new Date(time.getTime() + 1000).toISOString());
+  await press("#event-search", "List");
+  await sees("#events", "value=5, usage.bytes=1200");
+  await press("#events", "List more");
+  await sees("#events", "101 events");
+  assert.equal(await page.locator("#events td:last-child", { hasText: /^34$/ }).count(), 1);
+  await shoot("events");
+});
+
 test("a phone breaks no amount or time, and cuts no window's version", async (t) => {
   t.after(() => page.setViewportSize({ width: 1280, height: 720 }));
   await page.setViewportSize({ width: 390, height: 800 });

@@ -33,13 +33,15 @@ export async function showPeriods(status, tenant) {
   drawUsage(status, windows, sizeS);
 }
 
-function periodParts(name, { error, status, through, adjusted_totals: totals, levels_in_doubt: doubt, lacks_corrections_after: backedUp }) {
+function periodParts(name, { error, status, sealed, through, adjusted_totals: totals, levels_in_doubt: doubt, lacks_corrections_after: lacking, ambiguous_keys: keys }) {
   const heading = el("p", el("b", name), el("small.muted", through ? ` until ${moment(through)} UTC, with adjustments` : ""));
   if (error) return [heading, el("p.bad", error.message)];
   return [
     heading,
     status === "incomplete" && el("p.warn", `This is known to be incomplete${doubt ? `: ${doubt}` : ""}.`),
-    backedUp && el("p.warn", `This lacks any correction that a lost cluster made after its backup of ${moment(backedUp)} UTC.`),
+    !sealed && note("This is not sealed, so it may still change."),
+    lacking && el("p.warn", `A lost cluster's corrections after ${moment(lacking)} UTC are missing.`),
+    keys?.length > 0 && el("p.warn", `The events do not say for sure what runs: ${keys.join("; ")}`),
     totals?.length ? table(["Meter", "#Value"], totals.map((row) => [meterOf(row), valueOf(row)])) : note("No usage in a final window."),
   ];
 }

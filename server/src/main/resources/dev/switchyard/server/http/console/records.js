@@ -102,6 +102,7 @@ export async function lookUp(status) {
     if (trimmed && trimmed !== asked.name && found.last && !found.last.window) found = await read(trimmed);
     if (asked !== chosen) return;
     show("usage", note(`Tenant “${found.tenant}”`), found.last && lastUsageParts(status, found.last),
+      found.last && note("Levels and backfills bill without an event in a window. The usage so far includes them."),
       usageTable(status, found.windows), adjustmentTable(status, found.adjustments));
     return found.tenant;
   } catch (error) {
@@ -178,7 +179,7 @@ function adjustmentTable(status, { newest, count, complete }) {
 function usageRows(status, window) {
   const state = window.status === "pending" ? pill("muted", "pending") : pill("good", window.sealed ? "sealed" : "final");
   const head = [dated(window.start, status.log_time), state];
-  if (!window.totals?.length) return [[...head, window.totals && el("span.muted", "no usage"), "", "", ""]];
+  if (!window.totals?.length) return [[...head, window.totals && el("span.muted", "no events"), "", "", ""]];
   return window.totals.map((row, index) =>
     [...(index ? ["", ""] : head), meterOf(row), versionLabel(status, row.owner), grouped(row.count), valueOf(row)]);
 }
