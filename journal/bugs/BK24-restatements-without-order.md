@@ -6,6 +6,6 @@
 
 **Cause.** A request waited 5 s for its second to pass, and then went on regardless.
 
-**Fix.** It gets 503 instead.
+**Fix.** It gets 503 instead. The simulator had never waited at all, and now does.
 
 **Test.** `RestateAccessTest.aRequestWhoseSecondDoesNotPassIsNotTaken`.

@@ -55,7 +55,10 @@ class ConfirmedBackfillTest {
                 ApiCall.to("/v1/restate")
                         .between(LONG_AGO_S, LONG_AGO_S + 2)
                         .with("with", "v1")
-                        .with("log_time", Instant.ofEpochSecond(world.realMs() / 1000 - 1)),
+                        .with(
+                                "log_time",
+                                Instant.ofEpochSecond(
+                                        simulation.referee.ledger().reads().timeS() - 1)),
                 replies::add);
         world.runFor(10_000);
 

@@ -95,7 +95,8 @@ class ReadTurnsTest {
                 query,
                 EmptyHttpHeaders.INSTANCE,
                 Bytes.EMPTY,
-                Runnable::run);
+                Runnable::run,
+                () -> true);
         return Stream.generate(() -> route.handler().handle(request))
                 .limit(READERS)
                 .toList();

@@ -90,7 +90,8 @@ class RefusalsTest extends IngestFixture {
                         query,
                         EmptyHttpHeaders.INSTANCE,
                         Bytes.EMPTY,
-                        Runnable::run)))
+                        Runnable::run,
+                        () -> true)))
                 .toList();
 
         assertThat(replies).noneMatch(CompletableFuture::isDone);

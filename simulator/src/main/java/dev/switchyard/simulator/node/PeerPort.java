@@ -25,6 +25,9 @@ import java.util.function.Function;
 
 /** Answers other nodes' {@link Calls} from one node's replicas, with the handlers of a real node. */
 final class PeerPort implements LedLogs {
+    /** A simulated call is given up soon after. */
+    private static final long MOST_WAIT_MS = 2000;
+
     private static final long LOOK_EVERY_MS = 200;
 
     private final Node node;
@@ -41,17 +44,25 @@ final class PeerPort implements LedLogs {
     }
 
     private CompletableFuture<Bytes> ask(GroupId group, Question question) {
+        LedgerReplica ledger = (LedgerReplica) node.replicaOf(group);
+        return within(
+                        Math.min(question.waitMs(), MOST_WAIT_MS),
+                        () -> !ledger.isLeading()
+                                || question.ready().test(ledger.state().reads()))
+                .thenCompose(ready -> askNow(ledger, question));
+    }
+
+    private static CompletableFuture<Bytes> askNow(LedgerReplica ledger, Question question) {
         CompletableFuture<Bytes> reply = new CompletableFuture<>();
-        ((LedgerReplica) node.replicaOf(group))
-                .ask(
-                        new LedgerReplica.Question<>(
-                                question.offer(),
-                                question.settled(),
-                                reads -> question.answer().apply(reads).get()),
-                        answer -> answer.ifPresentOrElse(
-                                reply::complete,
-                                () -> reply.completeExceptionally(
-                                        new RpcException(RpcException.Kind.NOT_LEADER, "it may not lead"))));
+        ledger.ask(
+                new LedgerReplica.Question<>(
+                        question.offer(),
+                        question.settled(),
+                        reads -> question.answer().apply(reads).get()),
+                answer -> answer.ifPresentOrElse(
+                        reply::complete,
+                        () -> reply.completeExceptionally(
+                                new RpcException(RpcException.Kind.NOT_LEADER, "it may not lead"))));
         return reply;
     }
 
