@@ -6,6 +6,7 @@ import dev.switchyard.core.control.cluster.ArchiveUrl;
 import dev.switchyard.protocol.Bytes;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
+import java.io.IOException;
 import java.io.SequenceInputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
@@ -29,9 +31,10 @@ import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -43,6 +46,9 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 final class S3Store implements ObjectStore {
     private static final Duration SILENCE_LIMIT = Duration.ofSeconds(20);
     private static final Duration ATTEMPT_LIMIT = Duration.ofMinutes(2);
+    /** More than the threads that call it. */
+    private static final int MOST_CONNECTIONS = 1024;
+
     private static final int TAKEN = 412;
     private static final int PAST_THE_END = 416;
 
@@ -63,6 +69,10 @@ final class S3Store implements ObjectStore {
     }
 
     static ObjectStore open(String url, Environment environment) {
+        return open(url, environment, ATTEMPT_LIMIT);
+    }
+
+    static ObjectStore open(String url, Environment environment, Duration attemptLimit) {
         List<String> names = Arrays.stream(url.substring(ArchiveUrl.S3.length()).split("/", -1))
                 .filter(name -> !name.isEmpty())
                 .toList();
@@ -75,8 +85,11 @@ final class S3Store implements ObjectStore {
         S3ClientBuilder builder = S3Client.builder()
                 .region(Region.of(region))
                 .credentialsProvider(keys(environment))
-                .httpClientBuilder(UrlConnectionHttpClient.builder().socketTimeout(SILENCE_LIMIT))
-                .overrideConfiguration(config -> config.apiCallAttemptTimeout(ATTEMPT_LIMIT))
+                // The JDK's client cannot abort a write that is stuck in TLS.
+                .httpClientBuilder(
+                        Apache5HttpClient.builder().socketTimeout(SILENCE_LIMIT).maxConnections(MOST_CONNECTIONS))
+                .overrideConfiguration(config -> config.apiCallAttemptTimeout(attemptLimit)
+                        .retryStrategy(retries -> retries.retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)))
                 // Many other servers do not know the trailing checksums that it would send.
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -138,6 +151,8 @@ final class S3Store implements ObjectStore {
                     request -> request.bucket(bucket)
                             .key(prefix + key)
                             .ifNoneMatch("*")
+                            // MinIO ends the connection of a refused write without saying so.
+                            .overrideConfiguration(config -> config.putHeader("Connection", "close"))
                             .checksumCRC32C(checksum(parts)),
                     body);
             return true;
@@ -167,7 +182,11 @@ final class S3Store implements ObjectStore {
             return Bytes.of(client.getObject(
                     request -> request.bucket(bucket).key(prefix + key).range(range), (response, in) -> {
                         byte[] bytes = new byte[(int) Math.min(length, response.contentLength())];
-                        new DataInputStream(in).readFully(bytes);
+                        try {
+                            new DataInputStream(in).readFully(bytes);
+                        } catch (IOException e) {
+                            throw RetryableException.create("the reply broke off", e);
+                        }
                         return bytes;
                     }));
         } catch (SdkException | UncheckedIOException e) {
