@@ -63,6 +63,15 @@ public final class HistoryArchiver {
         throughS = cuts == 0 ? 0 : archive.cut(cuts - 1).cut().timeline().timeS();
         pages = archive.pages.newest().orElse(-1) + 1;
         last = pages == 0 ? HistoryPage.NONE : archive.page(pages - 1);
+        requireFirstPage();
+    }
+
+    /** A store that deletes objects by age takes this one before the others, and a restore needs them all. */
+    private void requireFirstPage() {
+        if (pages > 0 && archive.pages.oldest().orElse(-1) != 0) {
+            throw ArchiveException.lasting("the oldest objects of " + store.locate("history/")
+                    + " are gone, so nothing can be restored; name an empty place, where no rule deletes objects");
+        }
     }
 
     /** The archive has every tick and epoch up to this time; 0 if it has no cut yet. */
@@ -139,6 +148,8 @@ public final class HistoryArchiver {
     /** A log that is behind needs an older cut. */
     private void sweep(ClusterCut cut) {
         if (++cuts % CUTS_A_SWEEP == 0) {
+            requireFirstPage();
+            storedJars.clear();
             long logsS = IntStream.range(
                             0, cut.timeline().routing().logs(cut.start().settings()))
                     .mapToObj(log -> new ArchivedLog(store, owner, log).newest())

@@ -43,6 +43,9 @@ public final class LogArchiver {
 
         /** See {@link RestorePoint#neededFromS}. */
         long neededFromS();
+
+        /** Old segments may be in cold storage. They stay until the next search, and new ones are stored all the same. */
+        default void cannotExpire(ArchiveException cause) {}
     }
 
     private final Settings settings;
@@ -214,9 +217,14 @@ public final class LogArchiver {
     private long findExpired(SegmentHeader last, long keptS) {
         long neededS = last.throughS() - keptS;
         if (neededS > expiryLookedS + keptS / 100) {
-            expiredBeforeS = Math.min(neededS, source.neededFromS());
-            expired = archive.firstReaching(expiredBeforeS, Math.min(kept, last.oldest()), last.number());
             expiryLookedS = neededS;
+            try {
+                long beforeS = Math.min(neededS, source.neededFromS());
+                expired = archive.firstReaching(beforeS, Math.min(kept, last.oldest()), last.number());
+                expiredBeforeS = beforeS;
+            } catch (ArchiveException e) {
+                source.cannotExpire(e);
+            }
         }
         return expired;
     }

@@ -264,6 +264,33 @@ class LogArchiveTest {
     }
 
     @Test
+    void segmentsInColdStorageHoldUpNoNewOne() {
+        write(1, 200, 3);
+        Replica before = new Replica();
+        before.applied /= 2;
+        before.copyAll(Long.MAX_VALUE);
+        store.cold.addAll(store.objects.subMap("logs/", store.objects.lastKey()).keySet());
+        long stored = archive.newest().number();
+
+        new Replica().step(5000, 1000);
+
+        assertThat(archive.newest().number()).isEqualTo(stored + 1);
+        assertThat(archive.newest().oldest()).isZero();
+    }
+
+    @Test
+    void aHistoryWhoseFirstPageHasAgedOutIsNotGoneOnWith() {
+        Series pages = new ArchivedHistory(store, OWNER).pages;
+        pages.create(0, Json.encode(HistoryPage.NONE), List.of());
+        pages.create(1, Json.encode(HistoryPage.NONE), List.of());
+        assertThat(new HistoryArchiver(store, OWNER, null).throughS()).isZero();
+
+        pages.delete(0);
+
+        assertThatThrownBy(() -> new HistoryArchiver(store, OWNER, null)).hasMessageContaining("name an empty place");
+    }
+
+    @Test
     void afterAGapItIsWholeOnlyFromThereOn() {
         write(1, 200, 3);
         Replica before = new Replica();

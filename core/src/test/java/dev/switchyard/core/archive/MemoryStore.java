@@ -3,8 +3,10 @@ package dev.switchyard.core.archive;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
@@ -12,6 +14,7 @@ import java.util.function.BooleanSupplier;
 final class MemoryStore implements ObjectStore {
     final NavigableMap<String, byte[]> objects = new TreeMap<>();
     BooleanSupplier fails = () -> false;
+    final Set<String> cold = new HashSet<>();
     long readBytes;
 
     @Override
@@ -32,6 +35,9 @@ final class MemoryStore implements ObjectStore {
 
     @Override
     public Bytes read(String key, long offset, int length) {
+        if (cold.contains(key)) {
+            throw ArchiveException.unreachable("InvalidObjectState");
+        }
         byte[] whole = objects.get(key);
         if (whole == null) {
             return null;

@@ -19,6 +19,7 @@ import dev.switchyard.server.partition.StoredLogs;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** Runs a {@link LogArchiver} on this node's replica. */
 final class LogCopy implements Copy {
@@ -36,6 +37,12 @@ final class LogCopy implements Copy {
             return link.timeline().routing().clusterVersion() < ClusterVersion.SECOND
                     ? null
                     : logs.identities(charter, log, at, from);
+        }
+
+        @Override
+        public void cannotExpire(ArchiveException cause) {
+            LoggerFactory.getLogger(LogCopy.class)
+                    .warn("Old events of log {} stay in the archive for now: {}", log, cause.getMessage());
         }
 
         @Override

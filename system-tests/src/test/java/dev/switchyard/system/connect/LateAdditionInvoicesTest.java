@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 class LateAdditionInvoicesTest {
@@ -94,6 +95,39 @@ class LateAdditionInvoicesTest {
             fresh.done("restore", backup);
             assertRefusesInvoices(fresh, from);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "a flaw does not keep the log that could mend it", withExceptions = AssertionError.class)
+    void aFlawedSpanCanBeRestatedAfterTheLogsRetention(@TempDir Path folder) throws Exception {
+        Path signal = folder.resolve("add-now");
+        String said;
+        try (TestCluster cluster = TestCluster.of(3, SETTINGS).start()) {
+            cluster.done("patch", "v1", "--jar", cluster.jar(AddsAgain.class), "--set", "signal=" + signal);
+            Instant time = Instant.now();
+            Instant from = Instant.ofEpochSecond(Events.window(time).startS());
+            Events.send(cluster, Events.json("acme", "calls", 1, time, 7));
+            TestCluster.await(
+                    "the window seals",
+                    () -> cluster.api()
+                            .usage("acme", 2, from, from.plusSeconds(2))
+                            .sealed());
+            Files.createFile(signal);
+            TestCluster.await(
+                    "the job is caught",
+                    () -> Json.MAPPER.valueToTree(cluster.status()).toString().contains("process had returned"));
+            cluster.done("patch", "v1", "--like", "stock");
+            cluster.done("retention", "--log", "1s");
+            Instant expired = cluster.status().logTime().plusSeconds(40);
+            TestCluster.await(
+                    "the retention is long past",
+                    () -> cluster.status().logTime().isAfter(expired));
+            said = cluster.run("restate", "--from", from, "--to", from.plusSeconds(2), "--with", "v1", "--json")
+                    .stderr();
+        } catch (AssertionError e) {
+            throw new IllegalStateException("the set-up failed", e);
+        }
+        assertThat(said).doesNotContain("switchyard:");
     }
 
     private static void assertRefusesInvoices(TestCluster cluster, Instant from) {
