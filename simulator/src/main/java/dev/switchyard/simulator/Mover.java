@@ -106,6 +106,11 @@ final class Mover {
                 progress = Json.decode(insist(next), RestoreProgress.class);
             }
             simulation.client.command(new Command.OpenRestored(), opened -> {});
+            if (!nothingLost) {
+                insist(ApiCall.to("/v1/confirm-restore")
+                        .with("corrections", true)
+                        .with("resends", true));
+            }
             world.note("restored: " + progress);
         });
     }

@@ -44,7 +44,7 @@ class ClockJumpTest {
             cluster.done("backup", backup);
         }
         try (TestCluster fresh = TestCluster.awaitingRestore(TestCluster.SMALL).start()) {
-            fresh.done("restore", backup);
+            fresh.restoreAndConfirm(backup);
             assertThat(new HttpUser(fresh.api()).get(window, "")).isEqualTo(sealed);
         }
     }

@@ -64,8 +64,8 @@ class KeepingDataTest {
             aDamagedFileIsRefused(fresh);
             pastWindowsArePending(fresh, user);
 
-            JsonNode restored = fresh.done("restore", file);
-            assertThat(fresh.done("restore", file)).isEqualTo(restored);
+            JsonNode restored = fresh.restoreAndConfirm(file);
+            assertThat(fresh.restoreAndConfirm(file)).isEqualTo(restored);
             replies.forEach((path, reply) -> {
                 if (path.contains("/usage")) {
                     ((ObjectNode) reply).set("lacks_corrections_after", backedUpAt);

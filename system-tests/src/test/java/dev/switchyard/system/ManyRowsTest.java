@@ -95,7 +95,7 @@ class ManyRowsTest {
         }
         try (TestCluster fresh =
                 TestCluster.awaitingRestore(settings).withJavaOptions(HEAP).start()) {
-            fresh.done("restore", backup);
+            fresh.restoreAndConfirm(backup);
             assertThat(rowsOf(fresh, windows)).isEqualTo(EVENTS);
             assertThat(totalsOf("tenant-0", fresh, windows)).containsExactly((long) REQUESTS);
         }

@@ -82,7 +82,7 @@ class MetersTest {
         CLUSTER.done("backup", folder.resolve("backup"));
         try (TestCluster restored =
                 TestCluster.awaitingRestore(TestCluster.SMALL).start()) {
-            restored.done("restore", folder.resolve("backup"));
+            restored.restoreAndConfirm(folder.resolve("backup"));
             assertThat(restored.run("export", "--from", start, "--to", start.plusSeconds(10))
                             .exits(0)
                             .stderr())

@@ -70,7 +70,7 @@ class PlannedMoveTest {
         }
 
         try (TestCluster third = TestCluster.awaitingRestore(SETTINGS).start()) {
-            third.done("restore", folder.resolve("second"));
+            third.restoreAndConfirm(folder.resolve("second"));
 
             assertThat(third.run(restate).exits(1).stderr()).contains("from before this cluster was restored");
             assertThat(billedBySize(third, large)).containsExactly("1007", "1007");
@@ -238,6 +238,7 @@ class PlannedMoveTest {
 
         try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
             assertThat(fresh.run("restore", file).exits(0).stderr()).contains("may lack accepted backfills");
+            fresh.done("confirm-restore", "--corrections");
 
             assertThatThrownBy(() -> fresh.api().usage("poison", 40, start(span), end(span)))
                     .hasMessageContaining("may lack accepted backfills");

@@ -230,7 +230,7 @@ class RestateTest {
 
         try (TestCluster fresh =
                 TestCluster.awaitingRestore(Biller.SHARDED.withLedgerShards(1)).start()) {
-            fresh.done("restore", file);
+            fresh.restoreAndConfirm(file);
 
             Biller restored = new Biller(fresh);
             assertThat(restored.adjustments(null)).isEqualTo(saved);

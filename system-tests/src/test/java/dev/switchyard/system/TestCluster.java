@@ -184,6 +184,13 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, T
                 .json();
     }
 
+    /** Restores an ordinary backup, and confirms what it cannot tell. */
+    public JsonNode restoreAndConfirm(Path backup) {
+        JsonNode restored = done("restore", backup);
+        done("confirm-restore", "--corrections", "--resends");
+        return restored;
+    }
+
     public Path jar(Class<? extends Job> job) {
         return JobJar.build(job, dir());
     }

@@ -86,7 +86,7 @@ class UnfinishedWorkTest {
     void aBackupFromThenIsRestored(String work) throws IOException {
         Fixture fixture = Fixture.of("release-0.4/" + work);
         try (TestCluster cluster = TestCluster.awaitingRestore(SETTINGS).start()) {
-            cluster.done("restore", fixture.backup());
+            cluster.restoreAndConfirm(fixture.backup());
             fixture.assertSealedAsRecorded(cluster);
             assertAdjustmentsAsRecorded(fixture, cluster);
         }

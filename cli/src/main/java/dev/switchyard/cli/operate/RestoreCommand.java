@@ -145,6 +145,7 @@ public final class RestoreCommand extends ClusterCommand {
     private void warnOfUnfinished(BackupFile backup) {
         Unfinished left = backup.start().unfinished();
         left.flaws().stream()
+                .filter(flaw -> !flaw.awaitsWord())
                 .limit(3)
                 .forEach(flaw -> out.note("WARNING: " + new Flaw(flaw.cause(), flaw.cells(), true, null).describe()
                         + ". Those invoices stay incomplete."));
@@ -189,9 +190,9 @@ public final class RestoreCommand extends ClusterCommand {
         warnOfUnfinished(backup);
         BackupCommand.silence(backup.start()).ifPresent(out::note);
         if (!nothingLost) {
-            out.note(
-                    "Backfills and restatements that the old cluster made after " + backup.takenAt()
-                            + " are not in the file. Nothing here can tell whether there were any, so restored invoices lack them with no mark.");
+            out.note("Backfills and restatements that the old cluster made after " + backup.takenAt()
+                    + " are not in the file. Nothing here can tell whether there were any, or whether an event is resent with a new time."
+                    + " So invoices count as incomplete until `switchyard confirm-restore`.");
         }
         backup.start().waiting().stream()
                 .limit(3)

@@ -142,7 +142,10 @@ final class Takeover {
 
     /** One that the new cluster has too is left to it. */
     private void keepFlaws() {
-        Cells flawed = cluster.unfinished().flaws().stream().map(Flaw::cells).reduce(Cells.NONE, Cells::union);
+        Cells flawed = cluster.unfinished().flaws().stream()
+                .filter(flaw -> !flaw.awaitsWord())
+                .map(Flaw::cells)
+                .reduce(Cells.NONE, Cells::union);
         for (Cells.Stretch known : flawed.stretches()) {
             sql.update(
                     """

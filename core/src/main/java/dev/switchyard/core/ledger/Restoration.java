@@ -13,6 +13,8 @@ import dev.switchyard.core.backup.UnrecordedHolds;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.partition.Backfill;
+import dev.switchyard.core.revision.Flaw;
+import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.revision.RevisionBook;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
@@ -324,6 +326,9 @@ final class Restoration {
             if (parser.isFromArchive()) {
                 newestEventS = slice.forgottenThroughS();
             }
+            if (start != null && !nothingLost && !parser.isFromArchive()) {
+                doubt(start, slice, revisions);
+            }
             // However old the file is, its windows get a whole retention here.
             archive.sealingTimes.restart(progress.timeS());
         }
@@ -335,6 +340,22 @@ final class Restoration {
         if (!progress.group().isLedgerShard()) {
             revisions.passBackfillsThrough(Backfill.serial(archivedThroughS, 0));
         }
+    }
+
+    private void doubt(Start start, RestoreSlice slice, RevisionBook revisions) {
+        if (!isAtSecondVersion() || progress.group().isLedgerShard()) {
+            return;
+        }
+        boolean knowsResends = slice.forgottenThroughS() != Long.MAX_VALUE
+                && progress.routing().neverOpened();
+        long resendsUntilS =
+                knowsResends ? 0 : acceptableThroughS() + start.retention().rememberS() + settings.maxFutureS();
+        Flaw.ofRestore(
+                        Math.min(start.history().newest().timeS(), takenThroughS()),
+                        acceptableThroughS() + 1,
+                        resendsUntilS,
+                        settings)
+                .forEach(flaw -> revisions.take(new Revise.GiveUp(flaw)));
     }
 
     private void noteEvents(BackupRecord record) {
@@ -435,8 +456,7 @@ final class Restoration {
                     "--nothing-lost needs a backup that closed the old cluster, which could otherwise"
                             + " have accepted events since; take one with `backup --close`, or restore without --nothing-lost");
         }
-        Routing own = progress.routing();
-        if (start.closed() != null && own.clusterVersion() >= ClusterVersion.SECOND && !own.neverOpened()) {
+        if (start.closed() != null && isAtSecondVersion() && !progress.routing().neverOpened()) {
             throw new MalformedException(
                     "--nothing-lost cannot be true: this cluster was opened before it had the old one's"
                             + " identities, so a resend may have counted twice; restore without --nothing-lost");

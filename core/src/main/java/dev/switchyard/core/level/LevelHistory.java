@@ -73,7 +73,10 @@ public final class LevelHistory {
                         eras.get(next).completeFromS() != eras.get(next - 1).completeFromS())
                 .mapToObj(next -> LevelDoubt.ofLoss(eras.get(next - 1), eras.get(next), left.confirmed(), settings));
         return LevelDoubt.withOneAdvice(Stream.concat(
-                        losses, left.flaws().stream().flatMap(flaw -> LevelDoubt.ofFlaw(flaw, left.confirmed())))
+                        losses,
+                        left.flaws().stream()
+                                .filter(flaw -> !flaw.awaitsWord())
+                                .flatMap(flaw -> LevelDoubt.ofFlaw(flaw, left.confirmed())))
                 .map(doubt -> mayPrecedeFounding() ? doubt : doubt.since(sinceS(), settings))
                 .filter(doubt -> doubt.lost().any())
                 .toList());

@@ -4,6 +4,7 @@ import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +23,10 @@ public record Flaw(
         RECOMPUTE("the backfills of %s are as a replaced build made them, since restating them was abandoned"),
         BACKFILLS("%s may lack accepted backfills, which were not adjustments yet when the backup was taken"),
         LATE_ADDITION("%s may lack additions, since a job kept state, or made some after `process` had returned"),
+        LATER_CORRECTIONS("%s lacks any backfill or restatement that a lost cluster made after its backup."
+                + " If there was none, or you accept that, run `switchyard confirm-restore --corrections`"),
+        RESENDS("%s counts an event again if a lost cluster had it, and it is resent with a new time."
+                + " If no sender does that, or you accept it, run `switchyard confirm-restore --resends`"),
         LOST_ENTRIES("%s may lack accepted events, which `declare-current` gave up"),
         UNREPLACED("%s may have rows of a replaced build, since a recompute was abandoned or had no log for it");
 
@@ -44,6 +49,27 @@ public record Flaw(
                 Cells.overlapping(fromS, nowS + settings.maxFutureS() + 1, settings.windowsS(), Tenants.ALL),
                 true,
                 null);
+    }
+
+    /**
+     * What a backup cannot tell about the cluster that went on after it.
+     *
+     * @param resendsUntilS the old cluster would have known a resend with an earlier time, and the new one does not
+     */
+    public static List<Flaw> ofRestore(long backedUpS, long completeFromS, long resendsUntilS, Settings settings) {
+        Cells before = Cells.overlapping(
+                Long.MIN_VALUE / EventFormat.NANOS_PER_SECOND, backedUpS, settings.windowsS(), Tenants.ALL);
+        Flaw corrections = new Flaw(Cause.LATER_CORRECTIONS, before, true, null);
+        if (resendsUntilS <= completeFromS) {
+            return List.of(corrections);
+        }
+        Cells after = Cells.overlapping(completeFromS, resendsUntilS, settings.windowsS(), Tenants.ALL);
+        return List.of(corrections, new Flaw(Cause.RESENDS, after, true, null));
+    }
+
+    /** Whether nothing is known to be wrong, so that an operator's word ends it. */
+    public boolean awaitsWord() {
+        return cause == Cause.LATER_CORRECTIONS || cause == Cause.RESENDS;
     }
 
     public Flaw with(Cells others) {

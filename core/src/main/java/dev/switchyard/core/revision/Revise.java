@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Revise.Abandon.class, name = "abandon"),
     @JsonSubTypes.Type(value = Revise.HandOver.class, name = "hand_over"),
     @JsonSubTypes.Type(value = Revise.ConfirmLevels.class, name = "confirm_levels"),
+    @JsonSubTypes.Type(value = Revise.ConfirmRestore.class, name = "confirm_restore"),
     @JsonSubTypes.Type(value = Revise.GiveUp.class, name = "give_up")
 })
 public sealed interface Revise {
@@ -65,7 +66,7 @@ public sealed interface Revise {
     /** Gives some cells' later backfills to a build. */
     record HandOver(Asked asked) implements Revise {}
 
-    /** Records {@link Flaw#ofLostEntries}. It needs the second cluster version. */
+    /** Records {@link Flaw#ofLostEntries} or {@link Flaw#ofRestore}. It needs the second cluster version. */
     record GiveUp(Flaw flaw) implements Revise {}
 
     /**
@@ -78,6 +79,9 @@ public sealed interface Revise {
             return judged == null || judged.containsAll(flaws);
         }
     }
+
+    /** Ends the flaws of these causes that {@linkplain Flaw#awaitsWord await it}. It needs the second cluster version. */
+    record ConfirmRestore(List<Flaw.Cause> causes) implements Revise {}
 
     /**
      * An operator's request.

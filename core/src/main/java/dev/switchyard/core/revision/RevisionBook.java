@@ -108,6 +108,8 @@ public final class RevisionBook {
                     order -> order.in(Order.State.OPEN));
         } else if (step instanceof Revise.ConfirmLevels word && word.knowsOf(revisions.flaws.all())) {
             revisions.confirmLevels(word.fromS(), settings.windowsS());
+        } else if (step instanceof Revise.ConfirmRestore word) {
+            revisions.flaws.removeIf(flaw -> flaw.awaitsWord() && word.causes().contains(flaw.cause()));
         } else if (step instanceof Revise.GiveUp lost) {
             revisions.flaws.add(lost.flaw());
         } else if (step instanceof Revise.Abandon abandon && overrule(abandon.asked())) {

@@ -120,6 +120,7 @@ final class Revisions {
         ConfirmedLevels word = new ConfirmedLevels(
                 fromS,
                 flaws.all().stream()
+                        .filter(flaw -> !flaw.awaitsWord())
                         .map(Flaw::cells)
                         .filter(Cells::any)
                         .map(cells ->

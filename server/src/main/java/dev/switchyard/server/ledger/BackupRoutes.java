@@ -15,6 +15,8 @@ import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.revision.Cut;
+import dev.switchyard.core.revision.Flaw;
+import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Widths;
@@ -103,10 +105,34 @@ public final class BackupRoutes {
                         .withQuery("after", "through"),
                 Route.get("/v1/ancestors", Access.INGEST, request -> ancestors()),
                 Route.get("/v1/closed-logs", Access.READ_ALL, request -> closedLogs()),
+                Route.post("/v1/confirm-restore", Access.OPERATE, this::confirm).withQuery("corrections", "resends"),
                 Route.post("/v1/restore", Access.OPERATE, this::restore)
                         .withQuery(
                                 "backup", "offset", "nothing_lost", "clocks_jumped", "drop_late", "forgotten_through")
                         .withBody(RestoreSlice.MAX_BYTES, 4L * RestoreSlice.MAX_BYTES));
+    }
+
+    private CompletableFuture<Response> confirm(Request request) {
+        boolean corrections = request.flag("corrections");
+        boolean resends = request.flag("resends");
+        return ledger.history()
+                .thenApply(BackupRoutes::required)
+                .thenCompose(restored -> adjustments.cut())
+                .thenCompose(before -> {
+                    List<Flaw.Cause> causes = unconfirmed(before)
+                            .map(Flaw::cause)
+                            .filter(cause -> cause == Flaw.Cause.RESENDS ? resends : corrections)
+                            .toList();
+                    return causes.isEmpty()
+                            ? CompletableFuture.completedFuture(before)
+                            : adjustments.revise(new Revise.ConfirmRestore(causes));
+                })
+                .thenApply(after -> Response.json(Map.of(
+                        "still_in_doubt", unconfirmed(after).map(Flaw::describe).toList())));
+    }
+
+    private static Stream<Flaw> unconfirmed(Cut cut) {
+        return cut.unfinished().flaws().stream().filter(Flaw::awaitsWord);
     }
 
     private CompletableFuture<Response> ancestors() {

@@ -50,10 +50,22 @@ class EveryReaderTest {
                 lost = sealed(copy);
             }
             try (TestCluster fresh = TestCluster.awaitingRestore(Copy.SETTINGS).start()) {
-                fresh.done("restore", backup);
+                Instant complete = Instant.parse(
+                        fresh.done("restore", backup).get("complete_from").asText());
                 Copy copy = new Copy(fresh, postgres, "acme");
                 copy.awaitSealedBefore(lost.plusSeconds(4));
                 assertThat(billers(copy, lost, 4)).as("lost").isEmpty();
+
+                TestCluster.await("windows are complete", () -> Instant.now().isAfter(complete.plusSeconds(4)));
+                Instant later = sealed(copy);
+                assertThat(billers(copy, kept, 4)).as("maybe corrected since").isEmpty();
+                assertThat(billers(copy, later, 4)).as("maybe with resends").isEmpty();
+                fresh.done("confirm-restore", "--corrections");
+                assertThat(billers(copy, kept, 4)).hasSize(4);
+                assertThat(billers(copy, later, 4)).isEmpty();
+                fresh.done("confirm-restore", "--resends");
+                assertThat(billers(copy, later, 4)).hasSize(4);
+                assertThat(billers(copy, lost, 4)).as("still lost").isEmpty();
             }
         }
     }

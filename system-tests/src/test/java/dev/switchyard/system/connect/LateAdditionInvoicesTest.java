@@ -92,7 +92,7 @@ class LateAdditionInvoicesTest {
         }
 
         try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
-            fresh.done("restore", backup);
+            fresh.restoreAndConfirm(backup);
             assertRefusesInvoices(fresh, from);
         }
     }
@@ -116,6 +116,7 @@ class LateAdditionInvoicesTest {
             TestCluster.await(
                     "the job is caught",
                     () -> Json.MAPPER.valueToTree(cluster.status()).toString().contains("process had returned"));
+            cluster.done("deploy", "stock");
             cluster.done("patch", "v1", "--like", "stock");
             cluster.done("retention", "--log", "1s");
             Instant expired = cluster.status().logTime().plusSeconds(40);

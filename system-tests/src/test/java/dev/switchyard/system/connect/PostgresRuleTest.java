@@ -87,7 +87,7 @@ class PostgresRuleTest {
             }
             try (TestCluster fresh = TestCluster.awaitingRestore(Copy.SETTINGS).start()) {
                 copy = new Copy(fresh, postgres, "acme").withMeters();
-                fresh.done("restore", backup);
+                fresh.restoreAndConfirm(backup);
                 copy.sinkInSteps(CHILDREN, pooler, path -> ask());
                 assertThat(copy.aside("count", "adjustments")).containsExactly("2 1", "4 1");
             }

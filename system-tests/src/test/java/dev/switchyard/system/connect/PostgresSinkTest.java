@@ -429,7 +429,7 @@ class PostgresSinkTest {
         try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
             assertThat(sink(fresh, "restored").exits(1).stderr()).contains("awaits a restore");
             Instant complete = Instant.parse(
-                    fresh.done("restore", backup).get("complete_from").asText());
+                    fresh.restoreAndConfirm(backup).get("complete_from").asText());
             TestCluster.await("windows are complete", () -> Instant.now().isAfter(complete.plusSeconds(4)));
             send(fresh, "restored", 4);
 
@@ -487,7 +487,7 @@ class PostgresSinkTest {
                 VALUES (4, '2100-01-01Z', 'lost', 'calls', 'v1', 1, 1000, '', 0)""");
 
         try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
-            fresh.done("restore", backup);
+            fresh.restoreAndConfirm(backup);
             fresh.done("retention", "--window", "2s=1s");
             TestCluster.await(
                     "the small window has expired",
@@ -529,7 +529,7 @@ class PostgresSinkTest {
 
         try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
             Instant complete = Instant.parse(
-                    fresh.done("restore", backup).get("complete_from").asText());
+                    fresh.restoreAndConfirm(backup).get("complete_from").asText());
             Instant last = complete.minusSeconds(1);
             awaitSealed(fresh, complete.plusSeconds(4));
             Path late = Files.writeString(
@@ -568,7 +568,7 @@ class PostgresSinkTest {
 
         try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
             Instant complete = Instant.parse(
-                    fresh.done("restore", backup).get("complete_from").asText());
+                    fresh.restoreAndConfirm(backup).get("complete_from").asText());
             Instant later = complete.plusSeconds(4);
             awaitSealed(fresh, later);
             fresh.done("retention", "--window", "2s=1s");
@@ -605,7 +605,7 @@ class PostgresSinkTest {
             Path again = Files.writeString(dir.resolve("again.jsonl"), Events.json("beside", "calls", 5, sent, 5));
 
             standby.run("send", again, "--backfill").exits(1);
-            standby.done("restore", backup);
+            standby.restoreAndConfirm(backup);
             standby.run("send", again, "--backfill").exits(1);
             sink(standby, "beside").exits(0);
 
@@ -631,7 +631,7 @@ class PostgresSinkTest {
                 """;
 
         try (TestCluster fresh = TestCluster.awaitingRestore(SETTINGS).start()) {
-            fresh.done("restore", backup);
+            fresh.restoreAndConfirm(backup);
             sink(fresh, "back").exits(0);
             // The large windows were set aside before they had sealed.
             postgres.sql(setAside + "UPDATE back.superseded_windows SET sealed = false WHERE window_s = 4");

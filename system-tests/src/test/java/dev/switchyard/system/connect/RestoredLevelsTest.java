@@ -50,7 +50,7 @@ class RestoredLevelsTest {
             assertThat(fresh.run("restore", file).exits(1).stderr()).contains("vcpu_seconds", "--end-levels");
             fresh.done("patch", "v1", "--meters", meters);
             Instant doubted = largeFrom(Instant.parse(
-                    fresh.done("restore", file).get("complete_from").asText()));
+                    fresh.restoreAndConfirm(file).get("complete_from").asText()));
             assertInDoubt(fresh, postgres, doubted);
             assertBilled(fresh, postgres, before, 20);
             TestCluster.await(

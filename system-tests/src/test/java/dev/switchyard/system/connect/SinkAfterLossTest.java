@@ -62,7 +62,7 @@ class SinkAfterLossTest {
         }
         try (TestCluster fresh = TestCluster.awaitingRestore(Copy.SETTINGS).start()) {
             Copy copy = copy(fresh).withMeters();
-            fresh.done("restore", backup);
+            fresh.restoreAndConfirm(backup);
             copy.awaitSealedBefore(copy.nextLarge());
             Set<String> meanwhile = ConcurrentHashMap.newKeySet();
             copy.sinkInSteps(CHILDREN, postgres.url(), path -> meanwhile.add(copy.inView(4, start.plusSeconds(8), 4)));
@@ -129,7 +129,7 @@ class SinkAfterLossTest {
             });
         }
         try (TestCluster fresh = TestCluster.awaitingRestore(Copy.SETTINGS).start()) {
-            fresh.done("restore", backup);
+            fresh.restoreAndConfirm(backup);
             copy(fresh).sink().exits(0);
 
             assertThat(copy(fresh).invoice(start, 4)).contains("as was_uncorrected");
@@ -163,7 +163,7 @@ class SinkAfterLossTest {
         }
         try (TestCluster fresh = TestCluster.awaitingRestore(Copy.SETTINGS).start()) {
             Copy copy = copy(fresh);
-            fresh.done("restore", backup);
+            fresh.restoreAndConfirm(backup);
             copy.awaitSealedBefore(cut.plusSeconds(4));
             copy.sink().exits(0);
 

@@ -1,0 +1,39 @@
+package dev.switchyard.cli.operate;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.cli.Failure;
+import java.time.Duration;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "confirm-restore",
+        description = {
+            "Make invoices complete again after a backup was restored without --nothing-lost.",
+            "The cluster cannot check what you confirm, and this cannot be undone."
+        })
+public final class ConfirmRestoreCommand extends ClusterCommand {
+    @Option(
+            names = "--corrections",
+            description =
+                    "The lost cluster made no backfill or restatement after its backup, or you accept their loss.")
+    private boolean corrections;
+
+    @Option(
+            names = "--resends",
+            description = "No sender resends an old event with a new time, or you accept that it counts again.")
+    private boolean resends;
+
+    @Override
+    public Integer call() {
+        if (!corrections && !resends) {
+            throw Failure.wrongCall("give --corrections, --resends or both");
+        }
+        JsonNode reply = connect()
+                .postOnce(
+                        "/v1/confirm-restore?corrections=" + corrections + "&resends=" + resends,
+                        Duration.ofSeconds(30));
+        reply.path("still_in_doubt").forEach(doubt -> out.note("Still in doubt: " + doubt.asText() + "."));
+        return out.result(reply, "Confirmed.");
+    }
+}

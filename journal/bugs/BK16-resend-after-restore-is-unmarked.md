@@ -1,0 +1,13 @@
+# After a restore, a resend with a new time counted twice with no mark
+
+**Found by** a reviewer of the promises, a model.
+
+**How it showed.** By reading: an ordinary backup has no identities.
+
+**Cause.** It cannot have them, since it lacks some of their events, whose resends must count.
+
+**Fix.** As [for corrections](BK2-lost-corrections-are-invoiced.md), a flaw covers the old cluster's `--remember` after the restore, until `confirm-restore --resends`.
+
+**Cost.** Such an event still counts twice. `restore --remember` on an archive leaves no flaw, since the operator chose that span.
+
+**Test.** `EveryReaderTest.noneBillsASpanThatIsUnsealedExpiredBeingRestatedOrLost`.
