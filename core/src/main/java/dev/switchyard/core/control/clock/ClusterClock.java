@@ -9,7 +9,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The real time, as a few nodes' wall clocks tell it and any node's elapsed time confirms. Each time in here is kept as
+ * The real time, as the nodes' wall clocks tell it and any node's elapsed time confirms. Each time in here is kept as
  * an offset from the monotonic clock.
  *
  * <p>An odd number of clocks give their median. With an even number, the time so far, carried on by the monotonic clock,
@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A clock has a vote only if some {@link TimeWitness} agrees with it. With too few such clocks, the time runs on by
  * the witnesses. If there is none, every machine has restarted, and a jump looks like an outage.
+ *
+ * <p>A witness can be wrong too: a fast crystal, or a slew toward a wrong server, takes a machine's elapsed time along with
+ * its wall clock. So whatever calls for a step forward, it ends at the time that most nodes have reached.
  */
 public final class ClusterClock {
     /** Clocks this close agree. */
@@ -35,26 +38,36 @@ public final class ClusterClock {
     private OptionalLong confirmedMs = OptionalLong.empty();
     private ClockNews.Basis basis = ClockNews.Basis.GUESS;
     private @Nullable ClockTrouble trouble;
+    private boolean keptByTicks;
 
     /**
      * What nodes have said.
      *
-     * @param clocksMs the timekeepers' wall clocks
+     * @param clocksMs the wall clocks of the nodes that are up
      * @param witnessesMs the time by each node's witness
      * @param synchronizedMs the wall clocks that their kernels call synchronized
+     * @param reachedMs the latest time that most nodes have reached, each by its clock or its witness; empty if too few have spoken
      * @param complete whether every node has had time to speak
      */
-    public record Readings(List<Long> clocksMs, List<Long> witnessesMs, List<Long> synchronizedMs, boolean complete) {}
+    public record Readings(
+            List<Long> clocksMs,
+            List<Long> witnessesMs,
+            List<Long> synchronizedMs,
+            OptionalLong reachedMs,
+            boolean complete) {}
 
     /** A replica that does not lead keeps time by the ticks, in case it comes to lead with too few clocks. */
     public void sawTick(long tickS, long nowMs) {
         offsetMs = OptionalLong.of(tickS * 1000 - nowMs);
         confirmedMs = OptionalLong.empty();
+        keptByTicks = true;
     }
 
     public void vote(Readings readings, long logTimeS, long nowMs) {
         votedMs = median(readings.clocksMs());
         long loggedMs = logTimeS * 1000 - nowMs;
+        long latestMs = latestMs(readings, logTimeS, loggedMs);
+        keptByTicks = false;
         boolean confirmed = isVoteNear(confirmedMs);
         trouble = null;
         if (confirmed) {
@@ -69,10 +82,21 @@ public final class ClusterClock {
         } else if (votedMs.isPresent() && readings.complete()) {
             offsetMs = votedMs;
         }
+        if (offsetMs.isPresent() && offsetMs.getAsLong() > latestMs) {
+            offsetMs = OptionalLong.of(latestMs);
+        }
         basis = ClockNews.Basis.GUESS;
         if (offsetMs.isPresent() && trouble == null) {
             assess(readings, loggedMs - offsetMs.getAsLong(), confirmed, nowMs);
         }
+    }
+
+    /** The time may always run on. But how long ago the last tick was, a new leader knows only by its own elapsed time. */
+    private long latestMs(Readings readings, long logTimeS, long loggedMs) {
+        long soFarMs = offsetMs.orElse(Long.MAX_VALUE);
+        long runningOnMs =
+                logTimeS > 0 && (keptByTicks || offsetMs.isEmpty()) ? Math.min(soFarMs, loggedMs + JUMP_MS) : soFarMs;
+        return Math.max(runningOnMs, readings.reachedMs().orElse(Long.MIN_VALUE));
     }
 
     /** Once every machine has restarted, a hardware clock that holds local time looks like an outage of hours. */

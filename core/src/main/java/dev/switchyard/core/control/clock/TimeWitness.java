@@ -9,13 +9,14 @@ import org.jspecify.annotations.Nullable;
 public final class TimeWitness {
     /** Elapsed time and a right clock differ by at most one part in this many, which is as much as NTP corrects. */
     private static final double DRIFT = 2000;
-    /** Witnesses that follow the same news are never this far behind it. */
-    private static final long LEFT_BEHIND_MS = 3 * ClusterClock.JUMP_MS;
+    /** Witnesses that follow the same news are never this far from it. */
+    private static final long ASTRAY_MS = 3 * ClusterClock.JUMP_MS;
 
     private @Nullable Long bootedAtMs;
     /** How far it may still move forward. Without a limit, clocks could take it anywhere by small steps. */
-    private double slackMs = ClusterClock.AGREEMENT_MS;
+    private double slackForwardMs = ClusterClock.AGREEMENT_MS;
 
+    private double slackBackMs = ClusterClock.AGREEMENT_MS;
     private @Nullable Long heardAtMs;
 
     /** Takes what {@link #bootedAtMs} gave earlier in this boot, if anything. */
@@ -25,7 +26,9 @@ public final class TimeWitness {
 
     /** News that is held up looks early. So it sets a witness back only when the node's own clock agrees. */
     public void hear(ClockNews news, long wallMs, long elapsedMs) {
-        slackMs += heardAtMs == null ? 0 : (elapsedMs - heardAtMs) / DRIFT;
+        double driftMs = heardAtMs == null ? 0 : (elapsedMs - heardAtMs) / DRIFT;
+        slackForwardMs += driftMs;
+        slackBackMs += driftMs;
         heardAtMs = elapsedMs;
         Long ownMs = timeMs(elapsedMs);
         if (news.basis() != ClockNews.Basis.GUESS && Math.abs(wallMs - news.timeMs()) <= ClusterClock.AGREEMENT_MS) {
@@ -38,12 +41,13 @@ public final class TimeWitness {
 
     /** Time that rests on clocks alone is the first that anybody has, or an operator has confirmed it. */
     private void moveTo(long wantedMs, ClockNews.Basis basis) {
-        if (bootedAtMs == null || basis == ClockNews.Basis.CLOCKS || wantedMs - bootedAtMs > LEFT_BEHIND_MS) {
+        if (bootedAtMs == null || basis == ClockNews.Basis.CLOCKS || Math.abs(wantedMs - bootedAtMs) > ASTRAY_MS) {
             bootedAtMs = wantedMs;
             return;
         }
-        long stepMs = Math.min(wantedMs - bootedAtMs, (long) slackMs);
-        slackMs = Math.min(ClusterClock.AGREEMENT_MS, slackMs - stepMs);
+        long stepMs = Math.max(-(long) slackBackMs, Math.min(wantedMs - bootedAtMs, (long) slackForwardMs));
+        slackForwardMs = Math.min(ClusterClock.AGREEMENT_MS, slackForwardMs - stepMs);
+        slackBackMs = Math.min(ClusterClock.AGREEMENT_MS, slackBackMs + stepMs);
         bootedAtMs += stepMs;
     }
 

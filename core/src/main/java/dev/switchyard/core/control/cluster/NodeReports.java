@@ -64,22 +64,6 @@ public final class NodeReports {
         return invitations;
     }
 
-    /** Each witness's time less the monotonic clock. What a node has said stays true when it goes down. */
-    public List<Long> witnessesMs() {
-        return heard.values().stream()
-                .filter(last -> last.beat().witnessedMs() != null)
-                .map(last -> Objects.requireNonNull(last.beat().witnessedMs()) - last.atMs())
-                .toList();
-    }
-
-    /** The wall clocks that their kernels call synchronized, less the monotonic clock. */
-    public List<Long> synchronizedClocksMs(long nowMs) {
-        return allUp(nowMs).stream()
-                .filter(last -> last.beat().clockSynchronized())
-                .map(Heard::clockOffsetMs)
-                .toList();
-    }
-
     /** The nodes that are up and have no memory for more identities. */
     public List<String> full(long nowMs) {
         return full.stream().filter(node -> up(node, nowMs) != null).toList();
@@ -90,6 +74,12 @@ public final class NodeReports {
     public Heard up(String node, long nowMs) {
         Heard last = heard.get(node);
         return last != null && nowMs - last.atMs() < DOWN_AFTER_MS ? last : null;
+    }
+
+    /** Also if the node is down. */
+    @Nullable
+    Heard last(String node) {
+        return heard.get(node);
     }
 
     /** Also of the nodes that are down. */

@@ -30,13 +30,13 @@ import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.control.cluster.Placement;
 import dev.switchyard.core.control.cluster.Roster;
+import dev.switchyard.core.control.cluster.Timekeepers;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.WorkerReport;
-import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Partitioner;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -59,8 +59,6 @@ import org.jspecify.annotations.Nullable;
  * {@link #applied}, calls {@link #poll} when asked to, and passes on what nodes and the ledger say.
  */
 public final class ControlLeader {
-    private static final int TIMEKEEPERS = 5;
-    private static final long CLOCK_FRESH_MS = 2500;
     private static final long LOOK_EVERY_MS = 250;
     /** It balances once after each tick, and this often while there are none. */
     private static final long BALANCE_EVERY_MS = 1500;
@@ -325,22 +323,7 @@ public final class ControlLeader {
             // The first tick may be any time at all, so the log must hold no earlier one.
             return Long.MAX_VALUE;
         }
-        Roster roster = state.roster;
-        List<Long> clocksMs = Stream.concat(roster.nodesOf(GroupId.CONTROL).stream(), roster.seats().keySet().stream())
-                .distinct()
-                .limit(TIMEKEEPERS)
-                .map(node -> census.up(node, nowMs))
-                .filter(heard -> heard != null && nowMs - heard.atMs() < CLOCK_FRESH_MS)
-                .map(heard -> Objects.requireNonNull(heard).clockOffsetMs())
-                .toList();
-        clock.vote(
-                new ClusterClock.Readings(
-                        clocksMs,
-                        census.witnessesMs(),
-                        census.synchronizedClocksMs(nowMs),
-                        census.complete(roster, nowMs)),
-                Math.max(tickedS, state.timeS()),
-                nowMs);
+        clock.vote(Timekeepers.read(state.roster, census, nowMs), Math.max(tickedS, state.timeS()), nowMs);
         ClockTrouble trouble = clock.trouble();
         if (clock.offsetMs().isEmpty() || (trouble != null && trouble.stopped())) {
             return Long.MAX_VALUE;

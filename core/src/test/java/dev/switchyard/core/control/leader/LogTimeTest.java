@@ -6,6 +6,7 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.clock.ClusterClock;
+import dev.switchyard.core.control.clock.TimeWitness;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Decoder;
 import java.time.Duration;
@@ -89,6 +90,81 @@ class LogTimeTest {
         }
         assertThat(rig.state.timeS() - rig.realS()).isBetween(0L, 4L);
         assertThat(rig.status().warnings()).singleElement().asString().contains("jumped forward");
+    }
+
+    @Test
+    void manySmallStepsBackAreAJumpToo() {
+        for (int step = 1; step <= 40; step++) {
+            setAllClocks(rig, -500L * step);
+            rig.run(1);
+        }
+        assertThat(rig.realS() - rig.state.timeS()).isBetween(0L, 2L);
+        assertThat(rig.status().warnings()).singleElement().asString().contains("jumped back");
+        setAllClocks(rig, 0);
+        rig.run(2);
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+        assertThat(rig.status().warnings()).isEmpty();
+    }
+
+    @Test
+    void oneMachineThatHasGainedMovesNothingWhenTheOthersReboot() {
+        for (List<String> stayDown : List.of(List.<String>of(), List.of("n2"))) {
+            Rig three = new Rig();
+            gain(three, "n0", 30_000);
+            three.run(5);
+            three.nowMs += 20_000;
+            three.witnesses.keySet().retainAll(List.of("n0"));
+            three.down.addAll(stayDown);
+            three.failOver();
+            three.run(90);
+            assertThat(three.state.timeS()).isEqualTo(three.realS());
+            assertThat(three.status().warnings()).noneMatch(warning -> warning.contains("jumped"));
+        }
+    }
+
+    @Test
+    void aNewLeaderThatHasGainedSinceTheLastTickMovesNothing() {
+        rig.nowMs += 300_000;
+        gain(rig, "n0", 30_000);
+        rig.failOver();
+        rig.clock.sawTick(rig.state.timeS(), rig.nowMs - 330_000);
+        rig.run(5);
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+    }
+
+    @Test
+    void noThreeMachinesOfNineMoveLogTimeEvenIfANewLeaderHearsThemFirst() {
+        for (int first = 0; first < 9; first += 3) {
+            Rig nine = new Rig(Rig.members(9, 0), 3);
+            List<String> fast = List.of("n" + first, "n" + (first + 1), "n" + (first + 2));
+            fast.forEach(node -> gain(nine, node, 30_000));
+            nine.run(5);
+            assertThat(nine.state.timeS()).isEqualTo(nine.realS());
+
+            nine.down.addAll(nine.nodes.keySet());
+            nine.down.removeAll(fast);
+            nine.failOver();
+            nine.run(10);
+            nine.down.clear();
+            nine.run(2);
+            assertThat(nine.state.timeS()).isEqualTo(nine.realS());
+        }
+    }
+
+    @Test
+    void nodesThatStayDownAreAwaitedForAMinuteBeforeAnOutageIsCrossed() {
+        Rig five = new Rig(Rig.members(5, 0), 6);
+        five.down.addAll(List.of("n2", "n3", "n4"));
+        five.nowMs += HOUR_MS;
+        five.failOver();
+        five.run(61);
+        assertThat(five.state.timeS()).isEqualTo(five.realS());
+    }
+
+    /** In its wall clock and its elapsed time alike. */
+    private static void gain(Rig rig, String node, long gainedMs) {
+        rig.skewMs.put(node, gainedMs);
+        rig.witnesses.put(node, new TimeWitness(Rig.START_S * 1000 + gainedMs));
     }
 
     @Test
