@@ -8,7 +8,7 @@ import java.util.Arrays;
 /** A growing list of keyed 128-bit hashes of identities. All bits are uniform. */
 public final class Fingerprints {
 
-    private static final int BYTES = 2 * Long.BYTES;
+    public static final int BYTES = 2 * Long.BYTES;
 
     private long[] words = new long[32];
     private int size;
@@ -20,6 +20,12 @@ public final class Fingerprints {
         words[2 * size] = high;
         words[2 * size + 1] = low;
         size++;
+    }
+
+    public void addAll(Fingerprints more) {
+        for (int i = 0; i < more.size; i++) {
+            add(more.high(i), more.low(i));
+        }
     }
 
     public int size() {

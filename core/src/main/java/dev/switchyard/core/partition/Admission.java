@@ -11,6 +11,7 @@ import dev.switchyard.core.rows.RowFloods;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Partitioner;
@@ -47,6 +48,7 @@ final class Admission {
     private final LongNames longNames;
     final HeldTenants held;
     final BatchRefusals refusals = new BatchRefusals();
+    private final Renewals renewals = new Renewals();
     private final BlockWriter block;
     private final Map<Long, BlockWriter> parked = new TreeMap<>();
     private final ParkingRoom room;
@@ -56,6 +58,7 @@ final class Admission {
     private int parkedBytes;
     private long latestNanos;
     private boolean closed;
+    private boolean renews;
 
     /** For the runs that come unprepared. */
     private PreparedRun own;
@@ -158,7 +161,7 @@ final class Admission {
         } else {
             identities.claim(fingerprints, inTime, remembered);
         }
-        acceptNew(codes, draft);
+        acceptNew(codes, logTimeS, draft);
         keepAccepted(codes, unopened);
         if (intake != Intake.LATE_LIST) {
             refusals.addUntimely(codes, run::reread, logTimeS);
@@ -189,6 +192,7 @@ final class Admission {
     void follow(Epoch epoch) {
         partitioner = epoch.partitioner(settings);
         closed = epoch.closed();
+        renews = epoch.clusterVersion() >= ClusterVersion.SECOND;
     }
 
     /** Senders keep an event that is unknown. One that was refused as too late would go on a list that no backup holds. */
@@ -296,15 +300,32 @@ final class Admission {
         }
     }
 
-    private void acceptNew(byte[] codes, Draft draft) {
+    private void acceptNew(byte[] codes, long logTimeS, Draft draft) {
         for (int i = 0; i < codes.length; i++) {
             if (remembered[i] && valid[i]) {
                 codes[i] = Verdict.DUPLICATE.code();
+                renewIfLater(i, logTimeS);
             } else if (inTime[i]) {
                 latestNanos = Math.max(latestNanos, run.timesNanos()[i]);
                 draft.fingerprints.add(fingerprints.high(i), fingerprints.low(i));
             }
         }
+        renewals.claim(identities, draft);
+    }
+
+    /** A renewal covers every time up to the present, so that further resends seldom need another. */
+    private void renewIfLater(int duplicate, long logTimeS) {
+        long timeS = Math.floorDiv(run.timesNanos()[duplicate], EventFormat.NANOS_PER_SECOND);
+        if (!renews || archived || timeS > logTimeS + settings.maxFutureS()) {
+            return;
+        }
+        for (int underKey = duplicate; underKey < fingerprints.size(); underKey += run.count()) {
+            if (identities.heldThroughS(fingerprints, underKey) >= timeS) {
+                return;
+            }
+        }
+        renewals.add(fingerprints.high(duplicate), fingerprints.low(duplicate));
+        latestNanos = Math.max(latestNanos, EventFormat.nanos(Math.max(timeS, logTimeS), 0));
     }
 
     /** Puts each event that counts in its block. Those whose window has not opened are parked. */
@@ -355,7 +376,7 @@ final class Admission {
     }
 
     private int otherBytes() {
-        return parkedBytes + backfill.weightBytes() + refusals.bytes();
+        return parkedBytes + backfill.weightBytes() + refusals.bytes() + renewals.bytes();
     }
 
     /** How large it can turn out, once its columns are packed. */
@@ -394,7 +415,8 @@ final class Admission {
                                 || block.dictionaryBytes()
                                         > room.dictionaryBytes().getAsLong()),
                         backfill.take(recordedThrough),
-                        refusals.take())
+                        refusals.take(),
+                        renewals.take())
                 .encode();
     }
 }

@@ -25,6 +25,17 @@ public interface IdentityLookup {
      */
     void claim(Fingerprints identities, boolean[] wanted, boolean[] found);
 
+    /**
+     * Follows {@link #claim}, for one of its identities. No replica forgets that one before its {@link #forgottenThroughS}
+     * has reached this time. To say an earlier time only costs room.
+     */
+    default long heldThroughS(Fingerprints identities, int index) {
+        return Long.MAX_VALUE;
+    }
+
+    /** Claims identities that it may hold already, after all other claims so far. Only a store that forgets needs it. */
+    default void claimAgain(Fingerprints identities) {}
+
     /** An identity whose time is later than this, and that is not found, has never counted. Replicas differ in it. */
     long forgottenThroughS();
 

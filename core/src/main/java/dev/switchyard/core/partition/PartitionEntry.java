@@ -25,11 +25,15 @@ public sealed interface PartitionEntry {
     /** A batch that ends with a {@link Backfill} and {@link RefusalRun}s. */
     int REFUSALS_FORMAT = 5;
 
+    /** A batch that has renewed identities after those. */
+    int RENEWALS_FORMAT = 6;
+
     Bytes encode();
 
     static PartitionEntry decode(Bytes bytes) {
         int format = new Decoder(bytes).getByte();
-        boolean backfills = format == BACKFILL_FORMAT || format == REFUSALS_FORMAT;
+        boolean refuses = format == REFUSALS_FORMAT || format == RENEWALS_FORMAT;
+        boolean backfills = format == BACKFILL_FORMAT || refuses;
         boolean dating = format == DATING_BARRIER_FORMAT || format == ARRIVAL_FORMAT;
         Decoder in = new Decoder(bytes).expectFormat(backfills || dating ? format : FORMAT, "a partition entry");
         if (in.getBoolean()) {
@@ -44,7 +48,8 @@ public sealed interface PartitionEntry {
                 in.getList(Parked::read),
                 EventBlock.read(in),
                 backfills ? Backfill.read(in) : Backfill.NONE,
-                format == REFUSALS_FORMAT ? in.getList(RefusalRun::read) : List.of());
+                refuses ? in.getList(RefusalRun::read) : List.of(),
+                format == RENEWALS_FORMAT ? in.getBytes() : Bytes.EMPTY);
     }
 
     /** The entry for a job that reads only each event's series, time and amount. */
@@ -95,6 +100,7 @@ public sealed interface PartitionEntry {
      * @param trimS the log before this time is no longer needed; 0 if unknown
      * @param parked events whose smallest window has not opened
      * @param events all the others that are in time
+     * @param renewed the fingerprints of its {@link Renewals}, whose times {@code latestS} covers too
      */
     record Batch(
             long barrier,
@@ -105,9 +111,10 @@ public sealed interface PartitionEntry {
             List<Parked> parked,
             EventBlock events,
             Backfill backfill,
-            List<RefusalRun> refusals)
+            List<RefusalRun> refusals,
+            Bytes renewed)
             implements PartitionEntry {
-        /** With no refusals. */
+        /** With no refusals or renewals. */
         public Batch(
                 long barrier,
                 long number,
@@ -117,12 +124,19 @@ public sealed interface PartitionEntry {
                 List<Parked> parked,
                 EventBlock events,
                 Backfill backfill) {
-            this(barrier, number, latestS, trimS, advance, parked, events, backfill, List.of());
+            this(barrier, number, latestS, trimS, advance, parked, events, backfill, List.of(), Bytes.EMPTY);
+        }
+
+        private int format() {
+            if (!renewed.isEmpty()) {
+                return RENEWALS_FORMAT;
+            }
+            return !refusals.isEmpty() ? REFUSALS_FORMAT : backfill.isEmpty() ? FORMAT : BACKFILL_FORMAT;
         }
 
         @Override
         public Bytes encode() {
-            int format = !refusals.isEmpty() ? REFUSALS_FORMAT : backfill.isEmpty() ? FORMAT : BACKFILL_FORMAT;
+            int format = format();
             Encoder head = new Encoder().putByte(format).putBoolean(false);
             head.putVarint(barrier).putVarint(number).putVarint(latestS).putVarint(trimS);
             head.putBoolean(advance != null);
@@ -130,7 +144,7 @@ public sealed interface PartitionEntry {
                 advance.write(head);
             }
             head.putList(parked, run -> run.write(head));
-            int bytes = head.size() + events.bytes() + 64;
+            int bytes = head.size() + events.bytes() + renewed.length() + 64;
             for (RefusalRun run : refusals) {
                 bytes += run.records().length() + 32;
             }
@@ -139,8 +153,11 @@ public sealed interface PartitionEntry {
             if (format != FORMAT) {
                 backfill.write(out);
             }
-            if (format == REFUSALS_FORMAT) {
+            if (format >= REFUSALS_FORMAT) {
                 out.putList(refusals, run -> run.write(out));
+            }
+            if (format == RENEWALS_FORMAT) {
+                out.putBytes(renewed);
             }
             return out.bytes();
         }

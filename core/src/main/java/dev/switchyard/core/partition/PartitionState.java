@@ -190,6 +190,7 @@ public final class PartitionState {
     private void remember(long index, Batch batch, Bytes hint, long earliestS) {
         if (!batch.events().events().isEmpty()
                 || !batch.parked().isEmpty()
+                || !batch.renewed().isEmpty()
                 || batch.backfill().hasEvents()) {
             lastEventsIndex = index;
         }
@@ -201,6 +202,11 @@ public final class PartitionState {
             scratch.setTo(hint);
         } else if (known == null) {
             fingerprint(batch);
+            if (!batch.renewed().isEmpty()) {
+                Fingerprints renewed = new Fingerprints();
+                renewed.setTo(batch.renewed());
+                scratch.addAll(renewed);
+            }
         }
         identities.add(known == null ? scratch : known, earliestS, batch.latestS());
     }

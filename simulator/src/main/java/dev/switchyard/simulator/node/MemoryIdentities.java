@@ -5,7 +5,6 @@ import dev.switchyard.core.partition.IdentityStore;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
@@ -26,7 +25,7 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
     private final LongSupplier inheritedThroughS;
     private final long longerS;
     private final List<Generation> closed = new ArrayList<>();
-    private final Set<Print> claims = new LinkedHashSet<>();
+    private final List<Print> claims = new ArrayList<>();
     private Set<Print> open = new HashSet<>();
     private long coveredIndex = -1;
     private long openLatestS = Long.MIN_VALUE;
@@ -118,6 +117,22 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
             if (wanted[i] && !found[i]) {
                 claims.add(print);
             }
+        }
+    }
+
+    @Override
+    public long heldThroughS(Fingerprints identities, int index) {
+        Print print = new Print(identities.high(index), identities.low(index));
+        return closed.stream()
+                .filter(generation -> generation.prints.contains(print))
+                .mapToLong(Generation::latestS)
+                .reduce(open.contains(print) ? openLatestS : Long.MIN_VALUE, Math::max);
+    }
+
+    @Override
+    public void claimAgain(Fingerprints identities) {
+        for (int i = 0; i < identities.size(); i++) {
+            claims.add(new Print(identities.high(i), identities.low(i)));
         }
     }
 

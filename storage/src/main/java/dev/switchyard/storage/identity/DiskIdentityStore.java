@@ -218,6 +218,27 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
     }
 
     @Override
+    public long heldThroughS(Fingerprints identities, int index) {
+        if (screens.ready().contains(identities.high(index), (int) identities.low(index))) {
+            return volumes.firstTimesInTail().latestS();
+        }
+        Segment holder = finder.holder(index);
+        return holder == null || mayBeJoined(holder)
+                ? Long.MIN_VALUE
+                : holder.times().latestS();
+    }
+
+    /** Another replica may hold the parts of such a file apart, and forget each with its own times. */
+    private boolean mayBeJoined(Segment segment) {
+        return segment.key().run() != run && segment.count() <= Rebuild.JOINED_ENTRIES;
+    }
+
+    @Override
+    public void claimAgain(Fingerprints identities) {
+        screens.claimAll(identities);
+    }
+
+    @Override
     public void dropClaims() {
         tail.dropClaims();
     }

@@ -4,6 +4,7 @@ import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.partition.IdentityLookup;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -11,10 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The reads that settle which identities of one run are in the store's files. */
 final class FileSearch implements IdentityLookup.Search {
-    private record Read(Volume where, int identity, long high, int low) {}
+    private record Read(Volume where, long afterIndex, int identity, long high, int low) {}
 
     private final List<Read> reads = new ArrayList<>();
-    private final boolean[] hits;
+    private final int identities;
+    /** By identity. Empty until there is something to read. */
+    private @Nullable Segment[] holders = new Segment[0];
+
     private final long throughSerial;
     private final long retirements;
     private final LongSupplier nanoTime;
@@ -29,13 +33,15 @@ final class FileSearch implements IdentityLookup.Search {
      */
     FileSearch(int identities, long throughSerial, long retirements, LongSupplier nanoTime) {
         this.nanoTime = nanoTime;
-        hits = new boolean[identities];
+        this.identities = identities;
         this.throughSerial = throughSerial;
         this.retirements = retirements;
     }
 
     void add(Volume where, Fingerprints all, int identity) {
-        reads.add(new Read(where, identity, all.high(identity), (int) all.low(identity)));
+        holders = holders.length == 0 ? new Segment[identities] : holders;
+        reads.add(new Read(
+                where, where.last().key().afterIndex(), identity, all.high(identity), (int) all.low(identity)));
     }
 
     /** Has {@link #run} stop as soon as a new search would be far shorter. */
@@ -44,7 +50,7 @@ final class FileSearch implements IdentityLookup.Search {
     }
 
     int identities() {
-        return hits.length;
+        return identities;
     }
 
     int size() {
@@ -66,12 +72,16 @@ final class FileSearch implements IdentityLookup.Search {
 
     void read(OpenFiles files, BooleanSupplier stop) {
         long startNanos = nanoTime.getAsLong();
+        // A renewed identity is in several files, and the newest tells for how long it is held.
+        reads.sort(Comparator.comparingLong(Read::afterIndex).reversed());
         for (Read read : reads) {
             if (stop.getAsBoolean()) {
                 givenUp = true;
                 return;
             }
-            hits[read.identity] = hits[read.identity] || read.where.contains(read.high, read.low, files);
+            if (holders[read.identity] == null) {
+                holders[read.identity] = read.where.holder(read.high, read.low, files);
+            }
         }
         nanos = nanoTime.getAsLong() - startNanos;
     }
@@ -97,9 +107,14 @@ final class FileSearch implements IdentityLookup.Search {
         return failure == null && !givenUp;
     }
 
+    @Nullable
+    Segment holder(int identity) {
+        return holders.length == 0 ? null : holders[identity];
+    }
+
     void report(boolean[] found) {
-        for (int i = 0; i < hits.length; i++) {
-            found[i] |= hits[i];
+        for (int i = 0; i < holders.length; i++) {
+            found[i] |= holders[i] != null;
         }
     }
 }

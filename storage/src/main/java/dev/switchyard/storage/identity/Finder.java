@@ -1,7 +1,9 @@
 package dev.switchyard.storage.identity;
 
 import dev.switchyard.core.block.Fingerprints;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,8 @@ final class Finder {
     private final LongSupplier nanoTime;
     private final ReadPace pace;
     private final Probes probes = new Probes();
+    /** Those that have answered for the last run. */
+    private final List<FileSearch> reported = new ArrayList<>();
     /** Where each suspect is in the run. */
     private int[] places = new int[0];
 
@@ -49,6 +53,7 @@ final class Finder {
     @Nullable
     FileSearch find(Fingerprints identities, boolean[] found, @Nullable FileSearch finished) {
         Arrays.fill(found, 0, identities.size(), false);
+        reported.clear();
         long searchedSerial = -1;
         // A run gains or loses fingerprints if the keys of earlier clusters come or go while it waits. A search also
         // starts again if an index has taken in segments that it did not cover.
@@ -97,6 +102,18 @@ final class Finder {
         return null;
     }
 
+    /** Where the last run's identity was found; null if in no file. */
+    @Nullable
+    Segment holder(int identity) {
+        for (FileSearch search : reported) {
+            Segment holder = search.holder(identity);
+            if (holder != null) {
+                return holder;
+            }
+        }
+        return null;
+    }
+
     private FileSearch newSearch(Fingerprints identities) {
         return new FileSearch(identities.size(), volumes.tabledThroughSerial(), volumes.retirements(), nanoTime);
     }
@@ -130,6 +147,7 @@ final class Finder {
 
     private void report(FileSearch search, boolean[] found) {
         search.report(found);
+        reported.add(search);
         if (search.size() > 0) {
             pace.note(search.size(), search.nanos());
         }

@@ -32,7 +32,7 @@ record Rebuild(List<Volume> old, List<List<Segment>> groups, List<Segment> witho
     private static final int MOST_ENTRIES = 1_500_000_000;
     private static final int TINY_ENTRIES = 1 << 13;
     private static final int SMALL_ENTRIES = 1 << 19;
-    private static final int JOINED_ENTRIES = 1_500_000;
+    static final int JOINED_ENTRIES = 1_500_000;
     private static final int LEAST_JOINED = 16;
     /** Joining writes identities a second time, so a store with few files leaves them. */
     private static final int FEW_FILES = 96;

@@ -99,12 +99,17 @@ final class Screens implements AutoCloseable {
     void follow(Fingerprints identities) {
         tail.dropClaims();
         leading = false;
+        claimAll(identities);
+    }
+
+    void claimAll(Fingerprints identities) {
         if (chains != null) {
             chains.reserve(identities.size());
         }
+        long first = tail.end();
         tail.claimAll(identities);
         if (chains != null) {
-            chains.takeIn(tail.unsorted(), tail.place(tail.claimsAt()), tail.claimsAt());
+            chains.takeIn(tail.unsorted(), tail.place(first), first);
         }
     }
 

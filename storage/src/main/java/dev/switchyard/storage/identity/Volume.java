@@ -170,15 +170,17 @@ final class Volume implements AutoCloseable {
     }
 
     /**
-     * Searches its files, on any thread.
+     * Searches its files, on any thread, for the newest segment that has the identity.
      *
      * @throws DamagedFileException also if a segment has been deleted since the search was planned
      */
-    boolean contains(long high, int low, OpenFiles files) {
-        return stamps(high, files).anyMatch(stamp -> {
-            Segment segment = byStamp.get(stamp);
-            return segment != null && segment.contains(high, low, files);
-        });
+    @Nullable
+    Segment holder(long high, int low, OpenFiles files) {
+        return stamps(high, files)
+                .mapToObj(byStamp::get)
+                .filter(segment -> segment != null && segment.contains(high, low, files))
+                .reduce((older, newer) -> newer)
+                .orElse(null);
     }
 
     private IntStream stamps(long high, OpenFiles files) {

@@ -101,6 +101,11 @@ final class Volumes implements AutoCloseable {
         return fresh.isEmpty() ? serial : fresh.get(0).last().serial() - 1;
     }
 
+    /** Those of the oldest segment in the tail. Nothing in the tail is forgotten before it. */
+    EventTimes firstTimesInTail() {
+        return fresh.isEmpty() ? tail.times() : fresh.get(0).last().times();
+    }
+
     /** How many of {@link #tabled} have no later serial. */
     int tablesThrough(long lastSerial) {
         int count = tabled.size();

@@ -1,0 +1,158 @@
+package dev.switchyard.storage.identity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.partition.Cadence;
+import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.core.partition.Deferred;
+import dev.switchyard.core.partition.Intake;
+import dev.switchyard.core.partition.PartitionLeader;
+import dev.switchyard.core.partition.PartitionState;
+import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.protocol.Amount;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Verdict;
+import dev.switchyard.protocol.Verdicts;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two replicas of a log, on real stores, and duplicates that bear other times than the events that counted. */
+class RenewalTest {
+    private static final Settings SETTINGS = Settings.of(List.of(2L), 6, 10, 1, 1);
+    private static final long START_S = 1_800_000_000;
+    private static final Allowance ALLOWANCE = new Allowance(40, Allowance.FOR_EVER_S, Model.AMPLE);
+
+    private final List<DiskIdentityStore> stores = new ArrayList<>();
+    private final List<PartitionState> replicas = new ArrayList<>();
+    private final ArrayDeque<Bytes> unapplied = new ArrayDeque<>();
+    private final List<Verdicts> replies = new ArrayList<>();
+    private Timeline timeline =
+            Timeline.founding("v1", false, ClusterVersion.SECOND).withTick(START_S);
+    private PartitionLeader leader;
+
+    @BeforeEach
+    void open(@TempDir Path root) throws IOException {
+        for (String name : List.of("a", "b")) {
+            DiskIdentityStore store =
+                    DiskIdentityStore.open(root.resolve(name), null, -1, Model.host(() -> ALLOWANCE, Runnable::run));
+            store.load(Runnable::run);
+            stores.add(store);
+            replicas.add(new PartitionState(SETTINGS, new IdentityKey(1, 2), store, Checkpoint.START));
+        }
+        leader = elect(0);
+    }
+
+    @AfterEach
+    void close() {
+        stores.forEach(DiskIdentityStore::close);
+    }
+
+    @Test
+    void aRecordThatWasADuplicateNeverCountsHoweverLateItComesAgain() {
+        settle();
+        for (int i = 0; i < 100; i++) {
+            judge("e" + i, START_S);
+        }
+        tick(25);
+        for (int i = 0; i < 100; i++) {
+            assertThat(judge("e" + i, START_S + 25)).isEqualTo(Verdict.DUPLICATE.code());
+        }
+        leader = elect(1);
+        List<Byte> later = new ArrayList<>();
+        for (int i = 0; i < 100; i++) {
+            tick(1);
+            later.add(judge("e" + i, START_S + 25));
+        }
+        assertThat(later).containsOnly(Verdict.DUPLICATE.code(), Verdict.MAY_HAVE_COUNTED);
+    }
+
+    @Test
+    void onlyALaterTimeTakesRoomAndOnlyOnce() {
+        settle();
+        for (long timeS : new long[] {START_S, START_S + 20}) {
+            for (int i = 0; i < 20; i++) {
+                judge("e", timeS);
+                tick(1);
+            }
+        }
+        assertThat(stores).map(DiskIdentityStore::size).containsOnly(2L);
+    }
+
+    @Test
+    void aRenewalLeavesTheClaimsOfEventsInFlightStanding() {
+        settle();
+        judge("old", START_S);
+        tick(5);
+        submit("old", START_S + 5);
+        submit("old", START_S + 5);
+        leader.poll(timeline, Cadence.of(0), 0);
+        submit("new", START_S + 5);
+        applyOne();
+
+        assertThat(judge("new", START_S + 5)).isEqualTo(Verdict.DUPLICATE.code());
+        assertThat(stores).map(DiskIdentityStore::size).containsOnly(3L);
+    }
+
+    @Test
+    void nothingIsRenewedWhileAnOlderReleaseMayReadTheLog() {
+        timeline = Timeline.founding("v1", false).withTick(START_S);
+        settle();
+        judge("e", START_S);
+        tick(5);
+        assertThat(judge("e", START_S + 5)).isEqualTo(Verdict.DUPLICATE.code());
+        assertThat(stores).map(DiskIdentityStore::size).containsOnly(1L);
+    }
+
+    private PartitionLeader elect(int replica) {
+        replicas.forEach(PartitionState::follow);
+        return replicas.get(replica).lead(0, (entry, onDoubt) -> unapplied.add(entry), 1000L * replica);
+    }
+
+    private byte judge(String id, long timeS) {
+        submit(id, timeS);
+        settle();
+        return replies.get(replies.size() - 1).codes()[0];
+    }
+
+    private void submit(String id, long timeS) {
+        Encoder run = new Encoder();
+        Bytes name = Bytes.utf8("n");
+        EventFormat.write(
+                run, EventFormat.nanos(timeS, 0), name, name, name, Bytes.utf8(id), new Amount(), Bytes.EMPTY);
+        Deferred waiting = leader.submit(run.bytes(), Intake.BACKFILL, timeline.timeS() * 1000, 0, replies::add);
+        while (waiting != null) {
+            waiting.search().run();
+            waiting = leader.resume(waiting, timeline.timeS() * 1000, 0);
+        }
+    }
+
+    private void tick(int seconds) {
+        for (int i = 0; i < seconds; i++) {
+            timeline = timeline.withTick(timeline.timeS() + 1);
+            settle();
+        }
+    }
+
+    private void settle() {
+        for (leader.poll(timeline, Cadence.of(0), 0); !unapplied.isEmpty(); leader.poll(timeline, Cadence.of(0), 0)) {
+            applyOne();
+        }
+    }
+
+    private void applyOne() {
+        Bytes entry = unapplied.remove();
+        replicas.forEach(replica -> replica.apply(replica.index() + 1, entry));
+    }
+}
