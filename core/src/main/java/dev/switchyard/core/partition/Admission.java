@@ -19,6 +19,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Window;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 final class Admission {
     private static final String TOO_MANY_NAMES = "this tenant is past " + LongNames.LIMIT + "; send it again later";
     private static final String TOO_MANY_ROWS = "this tenant is past " + RowFloods.LIMIT + "; send it again later";
+
+    private static final String NO_ROOM = "the cluster has no room for new events; send it again later";
 
     private static final String CLOSED =
             "this cluster is closed for a planned move, or awaits its restore; keep the event, and send it to the new one once that is restored";
@@ -133,7 +136,7 @@ final class Admission {
         }
 
         EarlierKeys.fold(run.count(), fingerprints.size(), remembered, inTime);
-        if (intake == Intake.RESENDS_ONLY && !IntStream.range(0, run.count()).allMatch(i -> remembered[i])) {
+        if (intake == Intake.RESENDS_ONLY && IntStream.range(0, run.count()).noneMatch(i -> remembered[i])) {
             return Verdicts.of(Verdicts.Outcome.NO_ROOM);
         }
         // Log time stands still until an archive's events are in, so no limit that only time lifts may hold them back.
@@ -148,7 +151,14 @@ final class Admission {
             return Verdicts.split(partitioner, logTimeS);
         }
         if (closed && intake != Intake.LATE_LIST) {
-            return judgeClosed(logTimeS);
+            return judgeOnlyResends(logTimeS, CLOSED);
+        }
+        if (intake == Intake.RESENDS_ONLY) {
+            // Identities go on expiring meanwhile, so a resend that had to wait with the new events could count again.
+            Verdicts verdicts = judgeOnlyResends(logTimeS, NO_ROOM);
+            Arrays.fill(inTime, false);
+            acceptNew(verdicts.codes(), logTimeS, draft);
+            return verdicts;
         }
         long unopened = EventFormat.nanos(settings.nextBoundaryS(logTimeS), 0);
         parking.beginRun();
@@ -196,14 +206,14 @@ final class Admission {
     }
 
     /** Senders keep an event that is unknown. One that was refused as too late would go on a list that no backup holds. */
-    private Verdicts judgeClosed(long logTimeS) {
+    private Verdicts judgeOnlyResends(long logTimeS, String why) {
         byte[] codes = new byte[run.count()];
         Map<Integer, String> details = new HashMap<>();
         for (int i = 0; i < codes.length; i++) {
             Verdict verdict = !valid[i] ? Verdict.INVALID : remembered[i] ? Verdict.DUPLICATE : Verdict.UNKNOWN;
             codes[i] = verdict.code();
             if (verdict == Verdict.UNKNOWN) {
-                details.put(i, CLOSED);
+                details.put(i, why);
             }
         }
         return new Verdicts(Verdicts.Outcome.JUDGED, logTimeS, codes, details);

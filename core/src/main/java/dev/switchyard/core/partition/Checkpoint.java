@@ -29,10 +29,12 @@ public record Checkpoint(
         Missing missing,
         long servedAtSplit,
         Arrived arrived,
-        ListEnds refusals) {
+        ListEnds refusals,
+        Widenings widenings) {
     public static final Checkpoint START = new Checkpoint(-1, -1, 0, 0, 0, Routing.EMPTY, List.of());
 
-    private static final int FORMAT = 3;
+    private static final int FORMAT = 4;
+    private static final int WITHOUT_WIDENINGS = 3;
     private static final int BEFORE_ARRIVALS = 2;
     private static final int ALWAYS_WHOLE = 1;
 
@@ -48,11 +50,23 @@ public record Checkpoint(
     /** With all its parked events. */
     public Checkpoint(
             long index, long barrier, long nextBatch, long timeS, long served, Routing routing, List<Parked> parked) {
-        this(index, barrier, nextBatch, timeS, served, routing, parked, Missing.NONE, 0, Arrived.NONE, ListEnds.START);
+        this(
+                index,
+                barrier,
+                nextBatch,
+                timeS,
+                served,
+                routing,
+                parked,
+                Missing.NONE,
+                0,
+                Arrived.NONE,
+                ListEnds.START,
+                Widenings.NONE);
     }
 
     /** Where a log begins that splits from another. It goes on with its parent's count of served seconds, by which their identities expire. */
-    static Checkpoint ofNewLog(LogCount split, long served, Routing routing, Arrived arrived) {
+    static Checkpoint ofNewLog(LogCount split, long served, Routing routing, Arrived arrived, Widenings widenings) {
         return new Checkpoint(
                 split.firstIndex(),
                 -1,
@@ -64,7 +78,8 @@ public record Checkpoint(
                 Missing.NONE,
                 served,
                 arrived,
-                ListEnds.START);
+                ListEnds.START,
+                widenings);
     }
 
     /**
@@ -85,15 +100,30 @@ public record Checkpoint(
         long throughS = parked.stream().mapToLong(Parked::opensAtS).reduce(missing.throughS, Math::max);
         Missing all = new Missing(throughS, missing.bytes + parkedBytes());
         return new Checkpoint(
-                index, barrier, nextBatch, timeS, served, routing, List.of(), all, servedAtSplit, arrived, refusals);
+                index,
+                barrier,
+                nextBatch,
+                timeS,
+                served,
+                routing,
+                List.of(),
+                all,
+                servedAtSplit,
+                arrived,
+                refusals,
+                widenings);
     }
 
     public Bytes encode() {
-        Encoder out = new Encoder().putByte(FORMAT).putSigned(index).putSigned(barrier);
+        int format = widenings.points().isEmpty() ? WITHOUT_WIDENINGS : FORMAT;
+        Encoder out = new Encoder().putByte(format).putSigned(index).putSigned(barrier);
         out.putVarint(nextBatch).putVarint(timeS).putVarint(served).putJson(routing);
         out.putList(parked, run -> run.write(out));
         arrived.write(out.putVarint(missing.throughS).putVarint(missing.bytes).putVarint(servedAtSplit));
         refusals.write(out);
+        if (format == FORMAT) {
+            widenings.write(out);
+        }
         return out.bytes();
     }
 
@@ -112,6 +142,7 @@ public record Checkpoint(
                 whole ? Missing.NONE : new Missing(in.getVarint(), in.getVarint()),
                 whole ? 0 : in.getVarint(),
                 format <= BEFORE_ARRIVALS ? Arrived.NONE : Arrived.read(in),
-                format <= BEFORE_ARRIVALS ? ListEnds.START : ListEnds.read(in));
+                format <= BEFORE_ARRIVALS ? ListEnds.START : ListEnds.read(in),
+                format <= WITHOUT_WIDENINGS ? Widenings.NONE : Widenings.read(in));
     }
 }

@@ -12,6 +12,6 @@ public enum Intake {
      * other, since a copy that was held up would count again. See {@link TickIdentities}.
      */
     ARCHIVED,
-    /** The log has no room for new identities, so it answers only a run that has none. */
+    /** The log has no room for new identities, so it answers only resends. */
     RESENDS_ONLY
 }

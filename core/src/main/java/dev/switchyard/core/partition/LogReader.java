@@ -41,6 +41,7 @@ public final class LogReader {
     private long servedAtSplit;
     private Arrived arrived;
     private ListEnds refusals;
+    private Widenings widenings;
     private Routing routing;
 
     public LogReader(Settings settings, Checkpoint from) {
@@ -58,6 +59,7 @@ public final class LogReader {
         servedAtSplit = from.servedAtSplit();
         arrived = from.arrived();
         refusals = from.refusals();
+        widenings = from.widenings();
         routing = from.routing();
         parked = new ParkedEvents(from, keptBytes);
     }
@@ -107,6 +109,7 @@ public final class LogReader {
         int logs = routing.logs(settings);
         routing = routing.with(advance.epochs());
         servedAtSplit = routing.logs(settings) > logs ? served : servedAtSplit;
+        advance.epochs().forEach(epoch -> widenings = widenings.after(epoch, served));
         boolean flushes = settings.flushesBetween(timeS, advance.lastS());
         for (long tickS : advance.ticksS()) {
             // Before the tick itself, which may be a jump that also closes and seals their windows.
@@ -135,7 +138,8 @@ public final class LogReader {
                 parked.missing(),
                 servedAtSplit,
                 arrived,
-                refusals);
+                refusals,
+                widenings);
     }
 
     public long index() {
@@ -165,6 +169,10 @@ public final class LogReader {
 
     ListEnds refusals() {
         return refusals;
+    }
+
+    Widenings widenings() {
+        return widenings;
     }
 
     Arrived arrived() {

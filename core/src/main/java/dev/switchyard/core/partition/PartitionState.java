@@ -47,6 +47,7 @@ public final class PartitionState {
     private final ParkingRoom room;
     private final IntPredicate awaitsHeir;
     private final LogReader reader;
+    private final Successors successors = new Successors();
     private final List<Checkpoint> checkpoints = new ArrayList<>();
     private final Fingerprints scratch = new Fingerprints();
     private final TreeMap<Long, Long> unrecorded = new TreeMap<>();
@@ -64,6 +65,7 @@ public final class PartitionState {
     /** Where the last generation of identities was closed. */
     private long closedIndex;
 
+    private long askedAtIndex = -1;
     private boolean rehearsable;
     private @Nullable Bookmark bookmark;
 
@@ -260,7 +262,18 @@ public final class PartitionState {
     public IdentityLookup.@Nullable Search recall(
             Recall question, IdentityLookup.@Nullable Search finished, Consumer<Bytes> reply) {
         boolean judges = leader != null && leader.isCurrent();
-        return question.answer(routing(), identities, judges, carriedKeys(), finished, reply);
+        long servedSince = reader.widenings()
+                .servedSince(question.widthsSinceS(), served())
+                .orElse(0);
+        return question.answer(routing(), identities, judges, carriedKeys(), servedSince, finished, reply);
+    }
+
+    /** Call it after each entry. After a widening, this replica forgets only as far as the answers allow. */
+    public void askSuccessorsIfDue(int partition, Inquiry.Peers peers) {
+        if (askedAtIndex != closedIndex && !reader.widenings().points().isEmpty()) {
+            askedAtIndex = closedIndex;
+            successors.ask(reader.widenings(), identities, routing().newest().partitioner(settings), partition, peers);
+        }
     }
 
     /** An index at which a generation has closed with every identity so far; -1 until the next one has. */
@@ -283,7 +296,8 @@ public final class PartitionState {
         int logs = reader.routing().logs(settings);
         boolean bequeathing = logs > settings.logs()
                 && (reader.served() - reader.servedAtSplit() < INHERITANCE_S || awaitsHeir.test(logs));
-        identities.forget(bequeathing ? reader.servedAtSplit() : reader.served(), reader.timeS());
+        long served = bequeathing ? reader.servedAtSplit() : reader.served();
+        identities.forget(Math.min(served, successors.limit(reader.widenings(), identities)), reader.timeS());
     }
 
     /**
@@ -298,7 +312,7 @@ public final class PartitionState {
         Routing routing = all.through(split).prunedAt(split.sinceS(), settings);
         return new Inheritance(
                 Checkpoint.ofNewLog(
-                        split, reader.servedAtSplit(), routing, arrived().forNewLog()),
+                        split, reader.servedAtSplit(), routing, arrived().forNewLog(), reader.widenings()),
                 closedIndex);
     }
 

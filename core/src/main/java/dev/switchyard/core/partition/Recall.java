@@ -24,13 +24,14 @@ public final class Recall {
      * @param forgottenThroughS see {@link IdentityLookup#forgottenThroughS}
      * @param forgottenBeforeS see {@link IdentityStore#forgottenBeforeS}
      * @param keys of the earlier clusters, under which it may hold an identity too
+     * @param servedSince its served seconds since that widening; 0 if {@link Widenings} has no note of it
      */
-    record Answer(BitSet found, long forgottenThroughS, long forgottenBeforeS, List<KeySeeds> keys) {
+    record Answer(BitSet found, long forgottenThroughS, long forgottenBeforeS, List<KeySeeds> keys, long servedSince) {
         Bytes encode() {
             Encoder out = new Encoder().putByte(FORMAT).putBytes(Bytes.of(found.toByteArray()));
             out.putSigned(forgottenThroughS).putSigned(forgottenBeforeS);
             out.putList(keys, key -> key.write(out));
-            return out.bytes();
+            return (servedSince == 0 ? out : out.putVarint(servedSince)).bytes();
         }
 
         static Answer decode(Bytes bytes) {
@@ -38,7 +39,12 @@ public final class Recall {
             BitSet found = BitSet.valueOf(in.getBytes().copy());
             long forgottenThroughS = in.getSigned();
             long forgottenBeforeS = in.getSigned();
-            return new Answer(found, forgottenThroughS, forgottenBeforeS, in.getList(KeySeeds::read));
+            return new Answer(
+                    found,
+                    forgottenThroughS,
+                    forgottenBeforeS,
+                    in.getList(KeySeeds::read),
+                    in.hasMore() ? in.getVarint() : 0);
         }
     }
 
@@ -53,6 +59,10 @@ public final class Recall {
                 .putVarint(widthsSinceS)
                 .putRaw(identities.toBytes(Integer.MAX_VALUE))
                 .bytes();
+    }
+
+    long widthsSinceS() {
+        return widthsSinceS;
     }
 
     static boolean isNotYet(Bytes reply) {
@@ -82,6 +92,7 @@ public final class Recall {
             IdentityStore store,
             boolean judges,
             List<KeySeeds> carriedKeys,
+            long servedSince,
             IdentityLookup.@Nullable Search finished,
             Consumer<Bytes> reply) {
         if (applied.widths().sinceS() < widthsSinceS) {
@@ -101,7 +112,7 @@ public final class Recall {
             // A restore adds identities after the widening.
             boolean restores = applied.closed() || !carriedKeys.isEmpty();
             long beforeS = restores ? Long.MIN_VALUE : store.forgottenBeforeS();
-            reply.accept(new Answer(bits, store.forgottenThroughS(), beforeS, carriedKeys).encode());
+            reply.accept(new Answer(bits, store.forgottenThroughS(), beforeS, carriedKeys, servedSince).encode());
         }
         return search;
     }

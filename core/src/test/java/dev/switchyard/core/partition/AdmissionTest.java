@@ -346,10 +346,12 @@ class AdmissionTest {
 
         leader.submit(at(first), Intake.RESENDS_ONLY, NOW_S * 1000, 1, replies::add);
         leader.submit(at(first, first + 1), Intake.RESENDS_ONLY, NOW_S * 1000, 1, replies::add);
+        leader.submit(at(first + 1), Intake.RESENDS_ONLY, NOW_S * 1000, 1, replies::add);
         settle();
 
         assertThat(replies.get(0).get(0)).isEqualTo(Verdict.DUPLICATE);
-        assertThat(replies.get(1).outcome()).isEqualTo(Verdicts.Outcome.NO_ROOM);
+        assertThat(replies.get(1).codes()).containsExactly(Verdict.DUPLICATE.code(), Verdict.UNKNOWN.code());
+        assertThat(replies.get(2).outcome()).isEqualTo(Verdicts.Outcome.NO_ROOM);
         assertThat(atFollower.all).hasSize(1);
     }
 

@@ -62,7 +62,8 @@ class InheritanceTest {
                 Checkpoint.Missing.NONE,
                 SERVED_AT_SPLIT,
                 arrived,
-                ListEnds.START);
+                ListEnds.START,
+                Widenings.NONE);
         return new PartitionState(
                 SETTINGS,
                 new IdentityKey(1, 2),

@@ -143,6 +143,7 @@ class WideLookupTest implements Inquiry.Peers {
                                 storeWith(UNDER_EARLIER_KEY, claimsOfFormer),
                                 false,
                                 keysOfFormer,
+                                0,
                                 null,
                                 reply))
                 .isNull();

@@ -257,6 +257,7 @@ final class PartitionMachine implements ReplicatedMachine {
             }
             counts = IdentityCounts.of(current.identities);
             noteParked(current.state);
+            current.state.askSuccessorsIfDue(partition, new Recalls(node.caller(), loop));
             bookmarkIfDue(current);
             trimIfDue(current);
             warmUpIfDue(current, entry);

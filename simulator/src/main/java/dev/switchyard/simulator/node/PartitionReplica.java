@@ -124,6 +124,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     protected void apply(long index, Bytes entry) {
         long previousIndex = state.index();
         state.apply(index, entry);
+        state.askSuccessorsIfDue(partition, new FormerLogCalls(node.cluster, machine));
         if (lanes != null) {
             lanes.feeders.applied(previousIndex, index, entry);
         }

@@ -18,6 +18,9 @@ final class Forgetting {
     private final OpenFiles files;
     private Extent extent;
     private long served;
+    /** The count by which it may forget. Its partition may hold that back, so the files cannot tell it. */
+    private long allowed;
+
     private long timeS;
 
     Forgetting(Settings settings, Volumes volumes, Extent extent, SegmentWriter writer, OpenFiles files) {
@@ -31,7 +34,7 @@ final class Forgetting {
         long longestKeepS = settings.latenessS() + settings.maxFutureS() + 2;
         volumes.segments()
                 .reduce((older, newer) -> newer)
-                .ifPresent(newest -> advance(endOf(newest).keepThrough() - longestKeepS, 0));
+                .ifPresent(newest -> served = Math.max(0, endOf(newest).keepThrough() - longestKeepS));
     }
 
     Extent extent() {
@@ -45,6 +48,7 @@ final class Forgetting {
     /** A replay passes counts that the files are already beyond. */
     void advance(long servedNow, long logTimeS) {
         served = Math.max(served, servedNow);
+        allowed = Math.max(allowed, servedNow);
         timeS = Math.max(timeS, logTimeS);
     }
 
@@ -66,7 +70,7 @@ final class Forgetting {
     void forgetExpired(Allowance allowance) {
         long longerS = Math.max(0, allowance.rememberS() - settings.latenessS());
         long unheardS = Math.max(0, timeS - allowance.asOfS());
-        List<Segment> expired = volumes.oldest(segment -> segment.isExpiredAt(served - unheardS - longerS)
+        List<Segment> expired = volumes.oldest(segment -> segment.isExpiredAt(allowed - unheardS - longerS)
                 && segment.serial() <= volumes.tabledThroughSerial()
                 && segment.times().latestS() != Extent.UNKNOWN_S);
         if (!expired.isEmpty()) {

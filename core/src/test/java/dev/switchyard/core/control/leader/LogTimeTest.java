@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogTimeTest {
     private static final long HOUR_MS = 3_600_000;
@@ -244,6 +245,18 @@ class LogTimeTest {
         rig.unsynchronized.remove("n2");
         rig.run(2);
         assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "ten minutes pass for an outage, whatever the lateness",
+            withExceptions = AssertionError.class)
+    void afterAllMachinesHaveRestartedClocksThatNobodyVouchesForSealNoPresentWindow() {
+        rig.unsynchronized.addAll(rig.nodes.keySet());
+        setAllClocks(rig, 5 * 60_000);
+        restartAllAfter(10_000);
+        assertThat(rig.state.timeS())
+                .isLessThan(rig.realS() + rig.charter.settings().latenessS());
     }
 
     @Test
