@@ -584,6 +584,27 @@ class RestoreTest {
     }
 
     @Test
+    void afterAJumpOnlyTheAdjustmentsOfRestoredWindowsAreTaken() throws IOException {
+        Ledger old = withSealedHour();
+        old.runUntil(HOUR_S + 30 * DAY_S);
+        clocksJumped = true;
+        List<Window> adjusted = new ArrayList<>();
+        for (Window window : List.of(HOUR, new Window(3600, HOUR_S + 7200))) {
+            AdjustmentBlock one =
+                    AdjustmentBlock.backfilled(window, "v1", rows()).get(0);
+            backfill = new AdjustmentBlock(
+                    1, one.size(), HOUR_S, window, one.bucket(), false, "v1", one.rows(), one.members(), null);
+            Ledger fresh = new Ledger(SETTINGS, true, "v2", HOUR_S + 7200);
+            fresh.timeline = fresh.timeline.withClusterVersion(ClusterVersion.SECOND, SETTINGS);
+            fresh.runUntil(HOUR_S + 7201);
+            fresh.restore(old.backup(), false);
+            fresh.runUntil(HOUR_S + 7202);
+            fresh.state.reads().adjustments().blocksAfter(0).forEach(block -> adjusted.add(block.window()));
+        }
+        assertThat(adjusted).containsExactly(HOUR);
+    }
+
+    @Test
     void afterAJumpAdjustmentsDoNotDisownTheNewClustersWindows() throws IOException {
         Ledger old = withSealedHour();
         old.runUntil(HOUR_S + 30 * DAY_S);

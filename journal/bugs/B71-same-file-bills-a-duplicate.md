@@ -1,0 +1,15 @@
+# An unchanged file, sent again, billed its duplicates
+
+**Found by** a tester of identities, a model.
+
+**How it showed.** A file had 20 events, and a retry of each with a later time. Sent again with `--backfill` once the first had left `--remember`, it billed 40.
+
+**Cause.** An identity was forgotten by the times of the events that counted. The retry's time was later, so it seemed certain never to have counted. The simulator's checker excuses a forgotten identity with another time.
+
+**Fix.** If a duplicate's time is later than any in the file that holds its identity, its batch carries the fingerprint, and every replica remembers it anew (`Renewals`). That needs cluster version 2.
+
+**Cost.** For a new event, nothing but one comparison for its run. A duplicate takes one more probe in memory. A renewal takes 16 bytes of log and the room of one identity. An unchanged resend is renewed too, once, if its file may have been joined: any of up to 1.5 million identities from before a restart.
+
+**Left.** Nothing is renewed by a closed cluster, or for a time beyond `max-future`. A restore from the archive does not take renewals.
+
+**Test.** `RenewalTest`.
