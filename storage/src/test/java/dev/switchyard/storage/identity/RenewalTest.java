@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two replicas of a log, on real stores, and duplicates that bear other times than the events that counted. */
 class RenewalTest {
@@ -41,6 +42,7 @@ class RenewalTest {
     private Timeline timeline =
             Timeline.founding("v1", false, ClusterVersion.SECOND).withTick(START_S);
     private PartitionLeader leader;
+    private Intake intake = Intake.BACKFILL;
 
     @BeforeEach
     void open(@TempDir Path root) throws IOException {
@@ -115,6 +117,20 @@ class RenewalTest {
         assertThat(stores).map(DiskIdentityStore::size).containsOnly(1L);
     }
 
+    @Test
+    @ExpectedToFail(value = "a log without room goes on forgetting", withExceptions = AssertionError.class)
+    void timeWithoutRoomDoesNotCountTowardRemember() {
+        settle();
+        judge("e", START_S);
+        intake = Intake.RESENDS_ONLY;
+        for (int i = 0; i < 100; i++) {
+            judge("new", timeline.timeS());
+            tick(1);
+        }
+        intake = Intake.LIVE;
+        assertThat(judge("e", timeline.timeS())).isEqualTo(Verdict.DUPLICATE.code());
+    }
+
     private PartitionLeader elect(int replica) {
         replicas.forEach(PartitionState::follow);
         return replicas.get(replica).lead(0, (entry, onDoubt) -> unapplied.add(entry), 1000L * replica);
@@ -131,7 +147,7 @@ class RenewalTest {
         Bytes name = Bytes.utf8("n");
         EventFormat.write(
                 run, EventFormat.nanos(timeS, 0), name, name, name, Bytes.utf8(id), new Amount(), Bytes.EMPTY);
-        Deferred waiting = leader.submit(run.bytes(), Intake.BACKFILL, timeline.timeS() * 1000, 0, replies::add);
+        Deferred waiting = leader.submit(run.bytes(), intake, timeline.timeS() * 1000, 0, replies::add);
         while (waiting != null) {
             waiting.search().run();
             waiting = leader.resume(waiting, timeline.timeS() * 1000, 0);
