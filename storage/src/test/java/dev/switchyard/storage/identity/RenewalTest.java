@@ -124,7 +124,7 @@ class RenewalTest {
         judge("e", START_S);
         intake = Intake.RESENDS_ONLY;
         for (int i = 0; i < 100; i++) {
-            judge("new", timeline.timeS());
+            submit("new", timeline.timeS());
             tick(1);
         }
         intake = Intake.LIVE;
