@@ -13,7 +13,6 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
-import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.archive.ArchiveReplays;
@@ -161,9 +160,8 @@ public final class Audits {
         if (tenant == null) {
             return all;
         }
-        Bytes name = Bytes.utf8(tenant);
         RowTable own = new RowTable();
-        own.addAll(RowReader.rowsWhere(row -> row.tenantBytes().equals(name), all.encode()));
+        own.addAll(RowReader.rowsWhere(row -> row.tenant().equals(tenant), all.encode()));
         return own;
     }
 }
