@@ -1,7 +1,6 @@
 package dev.switchyard.storage.identity;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.block.Fingerprints;
@@ -181,7 +180,11 @@ class DiskIdentityStoreTest {
         open(snapshot, index).close();
 
         flipLastEntry(Folders.list(snapshot, Segment.FILE_PREFIX).get(0));
-        assertThatCode(() -> open(snapshot, index).close()).doesNotThrowAnyException();
+        try {
+            open(snapshot, index).close();
+        } catch (DamagedFileException e) { // Any other exception is not the expected failure.
+            throw new AssertionError("the damaged block kept the store from loading", e);
+        }
     }
 
     /** A link to itself fails to open, as any file does for lack of descriptors or permission, and even for root. */

@@ -94,6 +94,15 @@ class RememberTest {
             value = "control cannot split the logs of nodes that are short of memory",
             withExceptions = AssertionError.class)
     @Test
+    void sixNodesHaveRoomForLogsThatHaveOutgrownFour() {
+        Rig grown = outgrown(6);
+        assertThat(grown.leader.fullNodes(grown.nowMs)).isEmpty();
+    }
+
+    @ExpectedToFail(
+            value = "control cannot split the logs of nodes that are short of memory",
+            withExceptions = AssertionError.class)
+    @Test
     void addedNodesMakeRoomForLogsThatHaveOutgrownFour() {
         Rig grown = outgrown(8);
         assertThat(grown.leader.fullNodes(grown.nowMs)).isEmpty();
