@@ -9,11 +9,13 @@ import dev.switchyard.storage.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where an operator lets a log go on without its last entries, no window passes for whole. */
 @Tag("long")
@@ -22,22 +24,14 @@ class GivenUpEntriesTest {
     private static final Settings SETTINGS =
             Settings.of(List.of(2L, 10L), 30, 5, 1, 3).withSpread(3);
 
+    private static final Settings QUICK =
+            Settings.of(List.of(2L, 10L), 4, 5, 1, 3).withSpread(3);
+
     @Test
     void afterAllThreeCopiesOfALogWereLost() throws IOException {
         try (TestCluster cluster = TestCluster.of(3, SETTINGS).start()) {
             Window window = sendAndKill(cluster);
-            for (String node : cluster.local().names()) {
-                try (Stream<Path> files = Files.walk(logOf(cluster, node))) {
-                    for (Path file : files.filter(
-                                    each -> each.getFileName().toString().startsWith("log_"))
-                            .toList()) {
-                        Files.delete(file);
-                    }
-                }
-            }
-            startUntilWarned(cluster, "has lost committed entries");
-
-            declareUntilCaughtUp(cluster, cluster.local().names());
+            giveUpTheLog(cluster);
             assertIncomplete(cluster, window);
         }
     }
@@ -53,6 +47,70 @@ class GivenUpEntriesTest {
             declareUntilCaughtUp(cluster, List.of("node-1"));
             assertIncomplete(cluster, window);
         }
+    }
+
+    @Test
+    void aRestatementCannotTakeAwayWhatWasBilledAndGivenUp() throws IOException {
+        try (TestCluster cluster = TestCluster.of(3, QUICK).start()) {
+            Window window = billAndGiveUp(cluster);
+            var result = cluster.run(
+                    "restate",
+                    "--from",
+                    Instant.ofEpochSecond(window.startS()).toString(),
+                    "--to",
+                    Instant.ofEpochSecond(window.endS()).toString(),
+                    "--with",
+                    "v1");
+            assertThat(result.stderr()).contains("`declare-current` gave up entries");
+        }
+    }
+
+    @ExpectedToFail(value = "a log does not know that it gave identities up", withExceptions = AssertionError.class)
+    @Test
+    void aBackfillThatWasBilledAndGivenUpIsNotBilledAgain() throws IOException {
+        try (TestCluster cluster = TestCluster.of(3, QUICK).start()) {
+            List<String> verdicts;
+            try {
+                verdicts = new Biller(cluster).backfill(backfillsOf(billAndGiveUp(cluster)));
+            } catch (AssertionError e) {
+                throw new IllegalStateException("the set-up failed", e);
+            }
+            assertThat(verdicts).doesNotContain("adjusted");
+        }
+    }
+
+    private static List<?> backfillsOf(Window window) {
+        return HttpUser.events("late", 30, Instant.ofEpochSecond(window.startS()));
+    }
+
+    /** Returns a sealed window, whose backfills are adjustments. */
+    private static Window billAndGiveUp(TestCluster cluster) throws IOException {
+        HttpUser user = new HttpUser(cluster.api());
+        Window window = Window.containing(10, cluster.status().logTime().getEpochSecond() + 10);
+        user.awaitLogTime(Instant.ofEpochSecond(window.endS()));
+        TestCluster.await(
+                "it has sealed", () -> user.get(window, "").path("sealed").asBoolean());
+        user.backfillNew(backfillsOf(window));
+        TestCluster.await(
+                "all are billed", () -> new Biller(cluster).adjustments(null).size() == 60);
+        sendAndKill(cluster);
+        giveUpTheLog(cluster);
+        return window;
+    }
+
+    private static void giveUpTheLog(TestCluster cluster) throws IOException {
+        for (String node : cluster.local().names()) {
+            try (Stream<Path> files = Files.walk(logOf(cluster, node))) {
+                for (Path file : files.filter(
+                                each -> each.getFileName().toString().startsWith("log_"))
+                        .toList()) {
+                    Files.delete(file);
+                }
+            }
+        }
+        startUntilWarned(cluster, "has lost committed entries");
+
+        declareUntilCaughtUp(cluster, cluster.local().names());
     }
 
     private static Path logOf(TestCluster cluster, String node) {

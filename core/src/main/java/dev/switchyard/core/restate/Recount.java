@@ -9,6 +9,7 @@ import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.revision.Cut;
+import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.rows.RowDifference;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowShare;
@@ -24,6 +25,8 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -107,11 +110,28 @@ final class Recount {
     /** Refuses unless the logs hold the events of the span, and its windows have sealed. */
     void requirePossible(Window span, Cut cut) {
         node.requireLogsFrom(cut.cursors().size(), span.startS());
+        requireNoLostEntries(span, cut);
         for (long sizeS : sizesS) {
             sealedRows(within(span, sizeS).toList(), Selection.NONE, RowShare.ALL);
         }
         if (sizesS.stream().allMatch(sizeS -> countKept(span, sizeS) == 0) && !expired.isEmpty()) {
             throw Obstacle.refused(Collections.max(expired) + " has expired");
+        }
+    }
+
+    /** The ledger may have counted entries that a log gave up, and a backfill among them can be for any earlier window. */
+    private void requireNoLostEntries(Window span, Cut cut) {
+        long wholeFromS = cut.unfinished().flaws().stream()
+                .filter(flaw -> flaw.cause() == Flaw.Cause.LOST_ENTRIES)
+                .flatMap(flaw -> flaw.cells().runs().stream())
+                .filter(run -> run.sizeS() == settings.smallestS())
+                .mapToLong(WindowRun::toS)
+                .reduce(Long.MIN_VALUE, Math::max);
+        if (span.startS() < wholeFromS) {
+            throw Obstacle.refused(
+                    "`declare-current` gave up entries that may have been billed, and restating without them would take that usage away;"
+                            + " restate from " + Instant.ofEpochSecond(wholeFromS)
+                            + " on, and correct earlier windows with new backfills");
         }
     }
 
