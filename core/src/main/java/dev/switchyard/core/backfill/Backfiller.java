@@ -103,6 +103,9 @@ public final class Backfiller {
     /** Whether the ledger has said how it stands. It cannot tell from a step that an older release's restatement was missed. */
     private boolean informed;
 
+    /** Its cursor was past the log's end, as during a restore. The heads that a restore then brings make it refuse no step. */
+    private boolean informedEarly;
+
     private boolean busy;
     /** Held buckets take turns, from this one on. */
     private int nextHeld;
@@ -120,12 +123,12 @@ public final class Backfiller {
         if (busy || state.unrecordedBackfills().isEmpty() || host.timeline().timeS() < state.timeS()) {
             return;
         }
-        if (!informed) {
-            inform(nowMs);
-            return;
-        }
         BackfillCursor cursor = standing.cursor();
         NavigableMap<Long, Long> waiting = state.unrecordedBackfills().tailMap(cursor.serial(), false);
+        if (!informed || (informedEarly && !waiting.isEmpty())) {
+            inform(state.unrecordedBackfills().lastKey(), nowMs);
+            return;
+        }
         if (heldPace.isDue(nowMs, !waiting.isEmpty())) {
             catchUp(state.unrecordedBackfills().headMap(cursor.newest(), true), nowMs);
         }
@@ -134,7 +137,7 @@ public final class Backfiller {
         }
     }
 
-    private void inform(long nowMs) {
+    private void inform(long lastSerial, long nowMs) {
         if (usualPace.isDue(nowMs, false)) {
             Turn turn = new Turn(BackfillTrack.ALL, BackfillCursor.START, usualPace);
             busy = true;
@@ -144,6 +147,7 @@ public final class Backfiller {
                     answer -> {
                         standing = answer;
                         informed = true;
+                        informedEarly = answer.cursor().serial() > lastSerial;
                         goOn(turn);
                     },
                     () -> fail(turn));

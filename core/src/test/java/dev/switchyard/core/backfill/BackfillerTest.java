@@ -22,6 +22,7 @@ import dev.switchyard.core.partition.NoIdentities;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.revision.BackfillStanding;
+import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.revision.RevisionBook;
 import dev.switchyard.core.revision.Target;
@@ -70,6 +71,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -91,6 +93,9 @@ class BackfillerTest implements Backfiller.Host {
             new RevisionBook.Ledger(() -> NOW_S, () -> timeline().routing(), () -> 0, Map::of));
     private final Queue<Runnable> calls = new ArrayDeque<>();
     private final List<AdjustmentSlice> offered = new ArrayList<>();
+    /** A ledger tells of these once its restore has ended. */
+    private final List<Head> inherited = new ArrayList<>();
+
     private Backfiller leader = newLeader();
     private Set<String> deployed = Set.of("v1", "v2");
     private long attempts;
@@ -363,6 +368,25 @@ class BackfillerTest implements Backfiller.Host {
     }
 
     @Test
+    void theFirstBackfillAfterARestoreIsComputedByTheVersionThatTheLostClusterRestatedWith() {
+        book.passBackfillsThrough(Backfill.serial(NOW_S + 1, 0));
+        backfill(List.of("billed before the loss"));
+        runUntil(() -> recorded > 0);
+
+        inherited.add(new Head(1, Target.of(WINDOW), "v2", "v2-b2").afterRestore());
+        timeline = timeline.withTick(NOW_S + 1);
+        append(new PartitionEntry.Batch(
+                0, log.size() - 1, 0, 0, timeline.after(NOW_S, 1), List.of(), EventBlock.EMPTY, Backfill.NONE));
+        backfill(List.of("acme"));
+        runUntil(this::isDone);
+
+        assertThat(adjustments())
+                .hasSize(METERS)
+                .extracting(each -> each.tenant() + " " + each.version())
+                .containsOnly("acme v2");
+    }
+
+    @Test
     void aPageHoldsNoMoreThanItsBytesOfOneLargeBlock() {
         RowTable rows = new RowTable();
         for (int i = 0; i < 12_000; i++) {
@@ -544,7 +568,10 @@ class BackfillerTest implements Backfiller.Host {
         calls.add(() -> {
             book.take(AdjustmentSlice.read(new Decoder(logged.bytes())));
             answer.accept(Json.decode(
-                    Json.encode(new BackfillStanding(book.adjustments().cursor(0), book.heads())),
+                    Json.encode(new BackfillStanding(
+                            book.adjustments().cursor(0),
+                            Stream.concat(inherited.stream(), book.heads().stream())
+                                    .toList())),
                     BackfillStanding.class));
         });
     }
