@@ -1,6 +1,5 @@
 package dev.switchyard.core.control;
 
-import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
@@ -304,8 +303,12 @@ final class RecomputeRules {
 
     /** Returns what it has done. */
     private String waiveGuards(String version, Map<String, Long> sealedS, List<Long> stuck) {
-        long sealedUntilS =
-                Sealing.throughS(sealedS, Map.of()) - Math.max(state.settings.latenessS(), state.settings.graceS());
+        // Only its bases share its guarded windows, so no other version can have kept one from sealing.
+        long throughS = recomputes().guards().stream()
+                .filter(terms -> terms.candidate().equals(version))
+                .mapToLong(terms -> sealedS.getOrDefault(terms.base(), Long.MAX_VALUE))
+                .reduce(sealedS.getOrDefault(version, 0L), Math::min);
+        long sealedUntilS = throughS - Math.max(state.settings.latenessS(), state.settings.graceS());
         LedgerOrder.Waiver waiver = state.timeline.routing().clusterVersion() < ClusterVersion.SECOND
                 ? null
                 : new LedgerOrder.Waiver(sealedUntilS, stuck);

@@ -220,6 +220,27 @@ class RecomputeRulesTest {
     }
 
     @Test
+    void aWaiverLeavesSealedWindowsTheirGuardWhileAnotherVersionIsStuck() {
+        rig.done(new Command.Deploy("old", null, Map.of()));
+        rig.done(new Command.RampSet("old", 50, Command.By.BUCKETS, List.of(), List.of()));
+        rig.run(20);
+        rig.done(new Command.Rollback());
+        long stuckAtS = rig.state.timeS();
+        rampAndRollBack();
+        Window sealed = Window.containing(60, rig.state.timeS());
+        rig.run(100);
+        rampAndRollBack();
+        Window open = Window.containing(60, rig.state.timeS());
+        rig.frozenAtS.put(Lane.owner("old"), stuckAtS);
+        rig.run(1);
+
+        rig.done(new Command.Waive("v2"));
+
+        assertThat(rig.state.timeline().routing().guardOf(sealed)).isNotNull();
+        assertThat(rig.state.timeline().routing().guardOf(open)).isNull();
+    }
+
+    @Test
     void aRepairThatTheLogCutShortDoesNotPassForARecompute() {
         rig.done(new Command.SetRetention(5L, Map.of()));
         rig.done(Command.RampSet.of("v2", 10, Command.By.BUCKETS));
