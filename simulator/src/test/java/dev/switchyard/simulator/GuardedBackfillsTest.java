@@ -10,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owner bills a guarded window's backfills, but for the rows in which it differs by more than the guard allows. */
 class GuardedBackfillsTest {
@@ -105,5 +106,24 @@ class GuardedBackfillsTest {
         assertThat(bills.invoice("acme", window))
                 .as("two more additions are within 10%% of 28")
                 .isEqualByComparingTo("2028");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the ledger does not keep how much of a tolerance the window's own events have used",
+            withExceptions = AssertionError.class)
+    void aBackfillGetsOnlyWhatIsLeftOfItsRowsTolerance() {
+        Window window = guardedWindow(Map.of("scale", "1.09", "surcharge_on", "dear"), 10);
+        bills.accept(IntStream.range(0, 20)
+                .mapToObj(i -> bills.event("acme", "e", window.startS(), 5))
+                .toArray(Usage[]::new));
+        bills.done(new Command.Rollback());
+        bills.seal(window);
+
+        bills.backfill(bills.event("acme", "dear", window.startS(), 1));
+
+        assertThat(bills.invoice("acme", window))
+                .as("the base bills the backfill, since 120.09 is not within a tenth of 101")
+                .isEqualByComparingTo("110");
     }
 }
