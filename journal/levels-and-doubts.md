@@ -9,9 +9,9 @@
 | Every zero ends the level | A job that passes `value()` on, as the manual allows, would end a machine at a heartbeat: 80 for 800 in `JobTesterTest`. |
 | Fail the job | It stops what deployed clusters run. |
 | Return a special zero, and compare by identity | `multiply` returns the shared `BigDecimal.ZERO`, so a scaled value looks like a stop. |
-| **Run the job again with a value** | Chosen. Jobs may already be run several times. It tries 1, and then 2^30 for a job that rounds down. |
+| **Run the job again with a value** | Chosen. Jobs may already be run several times. It tries nine powers of two, from 1 to 2^60, since a job may round down or throw. |
 
-A job that still gives zero for 2^30 has its zero taken as a stop.
+A job that gives zero or throws for all of them has its zero taken as a stop.
 
 **Wrong guess.** That backfills are audit tasks. They come as a little log with their windows' old epochs, and so would have kept the old rule.
 

@@ -8,6 +8,6 @@
 
 **Fix.** The job is run again with a value, and bills nothing in that run. If it still sets zero, that is a stop. See [the options](../levels-and-doubts.md#a-zero-or-a-missing-value). Lanes follow this from cluster version 2 on. Backfills and restatements always do, so `restate` mends what 0.5.0 billed.
 
-**Cost.** Up to two more runs of the job for such an event.
+**Cost.** Up to nine more runs of the job for such an event.
 
 **Test.** `JobTesterTest.aStopWithNoValueEndsItsLevelThoughTheJobHasReadThat`, and `RunsOfOneEventTest` for the gate.

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +23,10 @@ import org.jspecify.annotations.Nullable;
 public final class JobCall implements Event, Meters {
     public static final String LATE_USE = "the job used an event or its meters after process had returned";
 
-    /** The second outlasts a free allowance, or rounding down to a larger unit. */
-    private static final List<BigDecimal> TRIAL_VALUES = List.of(BigDecimal.ONE, BigDecimal.valueOf(1 << 30));
+    /** The large ones outlast a free allowance or rounding down. Small ones come first, since a job may count up to its value. */
+    private static final List<BigDecimal> TRIAL_VALUES = IntStream.of(0, 2, 4, 6, 10, 20, 30, 40, 60)
+            .mapToObj(power -> BigDecimal.valueOf(1L << power))
+            .toList();
 
     /** A level that the job set to zero after it had read a missing value. */
     private record Zero(
@@ -78,23 +81,22 @@ public final class JobCall implements Event, Meters {
         RunningLevels withValue = new RunningLevels();
         Predicate<Zero> isMissing = zero -> withValue.include(zero.meter, zero.key);
         for (BigDecimal value : TRIAL_VALUES) {
-            if (zeros.stream().allMatch(isMissing) || !takes(value, job, withValue)) {
+            if (zeros.stream().allMatch(isMissing)) {
                 break;
             }
+            tryWith(value, job, withValue);
         }
         zeros.forEach(zero ->
                 meters.setLevel(zero.meter, zero.key, isMissing.test(zero) ? null : BigDecimal.ZERO, zero.expires));
     }
 
-    /** Returns false if the job throws, as it may on a value that no sender gave. */
-    private boolean takes(BigDecimal value, Job job, Meters unbilled) {
+    private void tryWith(BigDecimal value, Job job, Meters unbilled) {
         JobCall trial = new JobCall(levels, event, unbilled, onLateUse);
         trial.trialValue = value;
         try {
             trial.process(job);
-            return true;
         } catch (RuntimeException refused) {
-            return false;
+            // A job may throw on a value that no sender gave, and still take the next.
         }
     }
 

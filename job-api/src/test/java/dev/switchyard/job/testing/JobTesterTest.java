@@ -9,6 +9,7 @@ import dev.switchyard.job.LevelSource;
 import dev.switchyard.job.Meter;
 import dev.switchyard.job.Meters;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -210,8 +211,29 @@ class JobTesterTest {
                 .isEqualByComparingTo("200");
     }
 
-    /** Over 100 s of a machine with 8 vCPUs, whose second event comes after 10 s. */
+    @Test
+    void norDoesOneFromAJobThatRefusesSomeValues() {
+        assertThat(billedAfterEventWithoutValue(
+                        "renamed", value -> value.divide(new BigDecimal(2), RoundingMode.UNNECESSARY)))
+                .isEqualByComparingTo("400");
+        assertThat(billedAfterEventWithoutValue(
+                        "renamed", value -> new BigDecimal(Math.max(0, value.shortValueExact() - 4))))
+                .isEqualByComparingTo("400");
+    }
+
+    @Test
+    void norDoesOneFromAJobThatBillsWholeTerabytes() {
+        assertThat(billedAfterEventWithoutValue(
+                        8_000_000_000_000L, "renamed", value -> value.divideToIntegralValue(BigDecimal.TEN.pow(12))))
+                .isEqualByComparingTo("800");
+    }
+
     private static BigDecimal billedAfterEventWithoutValue(String state, UnaryOperator<BigDecimal> price) {
+        return billedAfterEventWithoutValue(8, state, price);
+    }
+
+    /** Over 100 s of a machine of that size, whose second event comes after 10 s. */
+    private static BigDecimal billedAfterEventWithoutValue(long size, String state, UnaryOperator<BigDecimal> price) {
         Job job = new Job() {
             @Override
             public Set<LevelSource> levels() {
@@ -228,7 +250,7 @@ class JobTesterTest {
         return JobTester.of(() -> job)
                 .runUntil(
                         Instant.ofEpochSecond(100),
-                        TestEvent.of("a", "vm", 8),
+                        TestEvent.of("a", "vm", size),
                         TestEvent.of("a", "vm").withData("state", state).withTime(Instant.ofEpochSecond(10)))
                 .get(0)
                 .value();
