@@ -63,7 +63,11 @@ public final class EndingLevels {
         List<String> ending = routing.levelsOf(version).stream()
                 .filter(meter -> !meters.contains(meter))
                 .toList();
-        boolean inUse = routing.newest().owners().containsKey(version)
+        Ramp ramp = state.config.ramp();
+        boolean awaitsStep =
+                ramp != null && ramp.candidate().equals(version) && (ramp.next() != null || ramp.livePlan() != null);
+        boolean inUse = awaitsStep
+                || routing.newest().owners().containsKey(version)
                 || routing.newest().shadows().containsKey(version)
                 || routing.busyUntilS(Lane.owner(version), state.timeS(), state.settings) >= state.timeS();
         return ending.isEmpty() || !inUse

@@ -88,6 +88,19 @@ class EndingLevelsTest {
     }
 
     @Test
+    void alsoWhileItsFirstStepWaitsForItsTime() {
+        Instant at = Instant.ofEpochSecond(rig.state.timeline().timeS())
+                .plus(2, HOURS)
+                .truncatedTo(HOURS);
+        rig.deployed("v20");
+        rig.done(new Command.RampSet("v20", 100, Command.By.BUCKETS, List.of(), List.of(), at));
+        rig.worker = (node, withoutLevels) -> withoutLevels;
+
+        assertThat(rig.refused(new Command.Patch("v20", null, Map.of("scale", "2"), null)))
+                .contains("does not define vcpus");
+    }
+
+    @Test
     void alsoAfterARollbackUntilItsWindowsHaveSealedAndThenTheOldBuildIsKeptForBackfills() {
         Build withLevels = rig.state.config().builds().get("v2");
         Command patch = new Command.Patch("v2", null, Map.of("scale", "2"), null);
