@@ -11,6 +11,7 @@ import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnsureLevelsTest {
     private final LevelsRig rig = new LevelsRig(10, 100, WITH_LEVELS, Map.of());
@@ -32,6 +33,16 @@ class UnsureLevelsTest {
     }
 
     @Test
+    void aSealedReplyNamesNoKeyThatACheckpointWouldHide() {
+        Window span = rig.nextLarge();
+        rig.send(span.startS() + 5, 0);
+        rig.send(span.startS() + 5, 4);
+
+        assertThat(ambiguousKeys(rig.sealed(rig.nextLarge()))).isEmpty();
+        assertThat(ambiguousKeys(new Window(2, span.startS() + 10))).contains("'calls'");
+    }
+
+    @Test
     void aLateStartBillsThoughItIsDatedBeforeThePatchThatAddedItsLevel() {
         rig.rampTo("plain", Map.of());
         rig.nextLarge();
@@ -45,6 +56,23 @@ class UnsureLevelsTest {
         assertThat(rig.billed(usage(new Window(20, startS)).with("window", "2s"), LEVEL))
                 .isEqualTo(60);
         assertThat(ambiguousKeys(new Window(20, startS))).contains("before a patch defined");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The build before the patch records no stop, so the late start holds",
+            withExceptions = AssertionError.class)
+    void aLateStartBillsNothingAfterAStopThatCameBeforeThePatch() {
+        rig.rampTo("plain", Map.of());
+        rig.nextLarge();
+        long startS = rig.nextLarge().startS();
+        rig.awaitTime(startS + 2);
+        rig.send(startS + 1, 0);
+        rig.awaitTime(startS + 5);
+        rig.done(new Command.Patch("plain", null, WITH_LEVELS, null));
+        rig.send(startS, 3);
+
+        assertThat(rig.billed(usage(rig.sealed(rig.nextLarge())), LEVEL)).isZero();
     }
 
     @Test

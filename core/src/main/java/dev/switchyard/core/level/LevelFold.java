@@ -29,8 +29,12 @@ public final class LevelFold {
         /** How many keys a tenant had, at the checkpoint or since. */
         void count(String tenant, long keys);
 
-        /** Hears, in words for an operator, of a key whose events leave its adjusted level open to doubt. */
-        void ambiguous(Supplier<String> words);
+        /**
+         * Hears, in words for an operator, of a key whose events leave its adjusted level open to doubt.
+         *
+         * @param beforeOpening whether a later checkpoint would have hidden those events
+         */
+        void ambiguous(Supplier<String> words, boolean beforeOpening);
     }
 
     /** Takes the levels that hold at the span's {@linkplain LevelSpan#openingS opening} or closing, for a checkpoint. */
@@ -74,7 +78,9 @@ public final class LevelFold {
                             .add(Objects.requireNonNull(level.amount()), startNanos, endNanos),
                     (why, winner) -> {
                         if (isAdjusted) {
-                            receiver.ambiguous(() -> why.describe(text(tenant), winner));
+                            receiver.ambiguous(
+                                    () -> why.describe(text(tenant), winner),
+                                    winner.timeNanos() < LevelSpan.nanos(span.openingS()));
                         }
                     });
         }

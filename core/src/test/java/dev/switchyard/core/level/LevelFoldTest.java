@@ -230,7 +230,7 @@ class LevelFoldTest {
                         public void count(String tenant, long keys) {}
 
                         @Override
-                        public void ambiguous(Supplier<String> words) {
+                        public void ambiguous(Supplier<String> words, boolean beforeOpening) {
                             ambiguous.add(words.get());
                         }
                     })

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,18 +35,19 @@ public final class LevelNotes {
     private final Map<Window, WindowHeader> unsealed = new HashMap<>();
     private final List<String> ambiguous = new ArrayList<>();
 
+    /** Not for the reply, which must not depend on the node's checkpoints. */
+    private final List<String> ambiguousEarlier = new ArrayList<>();
+
     void dependOn(List<WindowRead> windows) {
         headers(windows)
                 .filter(header -> !header.sealed())
                 .forEach(header -> unsealed.putIfAbsent(header.window(), header));
     }
 
-    boolean hasRoom() {
-        return ambiguous.size() < MOST_AMBIGUOUS;
-    }
-
-    void addAmbiguous(String words) {
-        ambiguous.add(words);
+    /** Returns false if it has enough of that kind. */
+    boolean addAmbiguous(Supplier<String> words, boolean beforeOpening) {
+        List<String> found = beforeOpening ? ambiguousEarlier : ambiguous;
+        return found.size() < MOST_AMBIGUOUS && found.add(words.get());
     }
 
     /** Null if no key is. */

@@ -33,9 +33,8 @@ record LevelResults(WantedLevels wanted, RowSorter totals, LevelNotes notes, Rea
     }
 
     @Override
-    public void ambiguous(Supplier<String> words) {
-        if (notes.hasRoom()) {
-            notes.addAmbiguous(words.get());
+    public void ambiguous(Supplier<String> words, boolean beforeOpening) {
+        if (notes.addAmbiguous(words, beforeOpening)) {
             node.ambiguousKeys().note(words.get());
         }
     }
