@@ -10,6 +10,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -47,6 +48,21 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
             WHERE earliest < until
             ON CONFLICT (window_s, since, reason) DO UPDATE SET until = excluded.until WHERE missed.until < excluded.until""";
 
+    /** A lost cluster's sealed windows whose adjustments or levels were still awaited, or not copied yet, will never get them. */
+    private static final String MISS_UNFINISHED = """
+            INSERT INTO missed SELECT window_s, window_start, upper(span), 'was_uncorrected',
+                CASE WHEN every(tenants IS NOT NULL) THEN jsonb_agg(DISTINCT tenant) END
+            FROM windows JOIN sizes USING (window_s)
+            CROSS JOIN tstzrange(window_start, window_start + window_s * interval '1 s') AS span
+            CROSS JOIN LATERAL (
+                SELECT tenants FROM jsonb_to_recordset(awaited) AS (since_s bigint, until_s bigint, tenants jsonb)
+                WHERE since_s < extract(epoch FROM upper(span)) AND until_s > extract(epoch FROM window_start)
+                UNION ALL
+                SELECT NULL WHERE NOT span <@ ANY (whole_spans)) AS unfinished
+            LEFT JOIN jsonb_array_elements(tenants) AS tenant ON true
+            WHERE whole_before IS NULL AND whole_spans <> '{}' AND sealed AND window_s = ? AND window_start >= ? AND window_start < ?
+            GROUP BY 1, 2, 3""" + ObstacleSpans.OR_WIDEN;
+
     /** Its rows get no more amendments or adjustments, so they leave the view. */
     void hideDroppedSizes() {
         schema.requireOwned();
@@ -77,7 +93,9 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
         Inheritance inheritance = new Inheritance(history, settings);
         for (long sizeS : settings.windowsS()) {
             if (schema.selection().has(sizeS)) {
-                inheritance.windows().incomplete(sizeS).forEach(span -> missUncopied(sizeS, span, inheritance));
+                List<WindowRun> incomplete = inheritance.windows().incomplete(sizeS);
+                incomplete.forEach(span -> missUncopied(sizeS, span, inheritance));
+                missUnfinished(sizeS, incomplete);
             }
         }
         sql.commit();
@@ -122,10 +140,12 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
                     """
                     UPDATE sizes SET copied = true, restatements = greatest(restatements, ?),
                         whole_before = greatest(whole_before, least(?, (SELECT until FROM level_feed WHERE window_s = sizes.window_s))),
+                        whole_spans = coalesce((SELECT '{}'::tstzrange[] FROM level_feed WHERE window_s = sizes.window_s), ?::tstzrange[]),
                         awaited = ?::jsonb || CASE WHEN adjustment_position > ? OR whole_before > ? THEN awaited ELSE '[]' END
                     FROM feed WHERE window_s = ?""",
                     new Restatements(cluster.history().eras()).count(),
                     sealedBefore(before, sizeS),
+                    sealedLater(before, sizeS),
                     obstacles.awaited(sizeS),
                     cluster.adjustedThrough(),
                     sealedBefore(cluster.history(), sizeS),
@@ -152,6 +172,25 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
     private Instant sealedBefore(History history, long sizeS) {
         return Instant.ofEpochSecond(new SealedWindows(history, settings)
                 .sealedBeforeS(sizeS, history.eras().size()));
+    }
+
+    /** The sealed spans behind a stuck window, as an array. Their levels would depend on that window. */
+    private String sealedLater(History history, long sizeS) {
+        long stuckS = sealedBefore(history, sizeS).getEpochSecond();
+        return new SealedWindows(history, settings)
+                .sealed(sizeS).stream()
+                        .filter(span -> span.fromS() > stuckS)
+                        .map(span -> "\"[%s,%s)\""
+                                .formatted(Instant.ofEpochSecond(span.fromS()), Instant.ofEpochSecond(span.toS())))
+                        .collect(Collectors.joining(",", "{", "}"));
+    }
+
+    /** Once for each takeover, so that an operator can accept the windows. */
+    private void missUnfinished(long sizeS, List<WindowRun> incomplete) {
+        for (WindowRun span : incomplete) {
+            sql.update(MISS_UNFINISHED, sizeS, Instant.ofEpochSecond(span.fromS()), Instant.ofEpochSecond(span.toS()));
+        }
+        sql.update("UPDATE sizes SET whole_spans = '{}' WHERE window_s = ? AND whole_before IS NULL", sizeS);
     }
 
     /** A window that the old cluster gave as final stays in {@code known_totals}: there is no other copy. It is listed unless it had sealed before the next cluster was founded. */

@@ -113,6 +113,7 @@ final class LevelCopier implements AutoCloseable {
         sql.update("""
                 UPDATE sizes SET whole_before = until FROM level_feed
                 WHERE sizes.window_s = level_feed.window_s AND sizes.window_s = ? AND whole_before > until""", sizeS);
+        sql.update("UPDATE sizes SET whole_spans = '{}' WHERE window_s = ? AND whole_spans <> '{}'", sizeS);
         String[] feed = sql.query("""
                         SELECT concat_ws(' ', extract(epoch FROM until)::bigint, position, restatements,
                             extract(epoch FROM greatest(until, inherited_until))::bigint, source)

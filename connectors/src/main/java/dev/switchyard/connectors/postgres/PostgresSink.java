@@ -42,7 +42,7 @@ final class PostgresSink {
     private final Outage databaseOutage = new Outage("PostgreSQL");
     private final Outage clusterOutage = new Outage("the cluster");
     private final LongAdder adjustments = new LongAdder();
-    private @Nullable Selection chosen;
+    private final @Nullable Selection chosen;
     private boolean started;
     private long changes;
 
@@ -157,8 +157,14 @@ final class PostgresSink {
         if (chosen != null) {
             chosen.requireAmong(cluster.settings().windowsS());
         }
-        Schema schema = new Schema(sql, cluster.clusterId(), cluster.history(), chosen);
-        chosen = null; // On connecting again, it must not undo the choice of a sink that started later.
+        // On connecting again, it must not undo the choice of a sink that started later, nor prune by one that it had
+        // replaced.
+        Schema schema = new Schema(sql, cluster.clusterId(), cluster.history(), started ? null : chosen);
+        if (chosen != null && !chosen.equals(schema.selection())) {
+            throw Failure.refused(
+                    "schema " + sql.quotedSchema() + " no longer has this sink's --window: another sink has"
+                            + " chosen otherwise, or a failover has lost the choice. Start the sink again to make it anew");
+        }
         if (follow && !started) {
             LOG.info("Copying to schema {}, after position {}", schemaName, schema.position(Schema.Position.WINDOWS));
         }

@@ -71,7 +71,11 @@ final class Schema {
                             + " shared_eras = least(?, CASE WHEN taking_over THEN shared_eras END) WHERE cluster = ?",
                     Math.max(ownersEra, 0) + 1,
                     owner);
-            sql.update("UPDATE sizes SET whole_before = NULL");
+            // A sink of release 0.5 left no count of restatements, and no record of what was whole.
+            sql.update("""
+                    UPDATE sizes SET whole_before = NULL,
+                        whole_spans = whole_spans || tstzrange(NULL, CASE WHEN restatements IS NOT NULL THEN whole_before END)
+                    WHERE whole_before IS NOT NULL""");
         }
         if (!own || foundedS == 0) {
             sql.update(

@@ -1,6 +1,8 @@
 ALTER TABLE sizes
     -- Earlier windows are here sealed, with their adjustments and levels. Null from a takeover until all is copied again.
     ADD whole_before timestamptz DEFAULT '-infinity',
+    -- Other spans of which the same holds: those behind a stuck window, and during a takeover all of the lost cluster's.
+    ADD whole_spans tstzrange[] NOT NULL DEFAULT '{}',
     -- What invoices wait for: objects with since_s, until_s, tenants as in missed, and why.
     ADD awaited jsonb NOT NULL DEFAULT '[]',
     -- How many restatements the size has had, counted through all clusters of the history. Null until a sink has worked it out.
@@ -167,7 +169,7 @@ BEGIN
     AND (reason <> 'expired' OR extract(epoch FROM least(until, past) - greatest(since, first)) > size.window_s * (
         SELECT count(*) FROM windows
         WHERE window_s = size.window_s AND window_start >= greatest(since, first) AND window_start < least(until, past) AND sealed));
-    IF past > size.whole_before THEN
+    IF past > size.whole_before AND NOT tstzrange(first, past) <@ ANY (size.whole_spans) THEN
         RAISE EXCEPTION 'the totals of % s windows from % on cannot be trusted yet: they are not sealed, or not wholly copied',
             size.window_s, greatest(first, size.whole_before)
         USING HINT = 'Run the sink once the period is sealed. The view adjusted_totals has what there is so far.';

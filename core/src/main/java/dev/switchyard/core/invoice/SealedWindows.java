@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Which windows of a history have sealed, and which are incomplete, since they may have lost events with an earlier cluster. */
@@ -36,13 +37,21 @@ public record SealedWindows(History history, Settings settings) {
     }
 
     public List<WindowRun> incomplete(long sizeS) {
+        return spans(sizeS, this::isIncomplete);
+    }
+
+    public List<WindowRun> sealed(long sizeS) {
+        return spans(sizeS, this::isSealed);
+    }
+
+    private List<WindowRun> spans(long sizeS, Predicate<Window> wanted) {
         List<WindowRun> spans = new ArrayList<>();
         Long sinceS = null;
         for (long startS : edgesS(sizeS)) {
-            boolean incomplete = isIncomplete(new Window(sizeS, startS));
-            if (incomplete && sinceS == null) {
+            boolean inside = wanted.test(new Window(sizeS, startS));
+            if (inside && sinceS == null) {
                 sinceS = startS;
-            } else if (!incomplete && sinceS != null) {
+            } else if (!inside && sinceS != null) {
                 spans.add(new WindowRun(sizeS, sinceS, startS));
                 sinceS = null;
             }

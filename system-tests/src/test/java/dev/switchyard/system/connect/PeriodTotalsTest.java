@@ -201,6 +201,28 @@ class PeriodTotalsTest {
     }
 
     @Test
+    void aFailoverNeverBringsAnEarlierChoiceOfWindowsBack() throws Exception {
+        try (Postgres primary = new Postgres(CHILDREN)) {
+            Copy copy = new Copy(CLUSTER, primary, "rechosen");
+            copy.sink("--window", "2s=1s,4s").exits(0);
+            Postgres behind = primary.frozenStandby();
+            AtomicBoolean failed = new AtomicBoolean();
+
+            assertThatThrownBy(() -> copy.sinkInSteps(
+                            CHILDREN,
+                            primary.behindTransactionPooler(),
+                            path -> {
+                                if (path.equals("/v1/changes") && !failed.getAndSet(true)) {
+                                    assertDoesNotThrow(() -> primary.failOverTo(behind));
+                                }
+                            },
+                            "--window",
+                            "2s,4s"))
+                    .hasMessageContaining("no longer has this sink's --window");
+        }
+    }
+
+    @Test
     void aSinkWhoseSchemaAnotherClusterHasTakenStoresNoWindow() throws IOException {
         Copy copy = copy("taken");
         sealed(copy, "calls", 7);

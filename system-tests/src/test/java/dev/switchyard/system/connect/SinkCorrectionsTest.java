@@ -126,6 +126,68 @@ class SinkCorrectionsTest {
         }
     }
 
+    @Test
+    void aStuckWindowHoldsUpNoLaterPeriod() throws Exception {
+        try (Postgres postgres = new Postgres(CHILDREN);
+                TestCluster cluster = TestCluster.of(3, Copy.SETTINGS).start()) {
+            Copy copy = new Copy(cluster, postgres, "acme");
+            cluster.done("deploy", "v2", "--jar", cluster.jar(PostgresSinkTest.AlwaysFails.class));
+            cluster.done("ramp", "set", "v2", 100);
+            copy.nextLarge();
+            Instant stuck = Instant.now().plusSeconds(1);
+            Events.send(cluster, Events.json("acme", "calls", 1, stuck, 1));
+            copy.awaitLogTime(stuck);
+            cluster.done("rollback");
+            Instant start = sealed(copy);
+
+            copy.sink().exits(0);
+
+            assertThat(copy.invoice(start, 4)).isEqualTo("calls 7");
+            assertThat(copy.invoice(start, 2)).isEqualTo("calls 7");
+            assertThat(copy.invoice(start.minusSeconds(3600), 3604)).contains("not sealed");
+            assertThat(copy.invoice(start, 3600)).contains("not sealed");
+        }
+    }
+
+    @Test
+    void aBackfillThatALostClusterStillOwedKeepsItsWindowRefused(@TempDir Path folder) throws Exception {
+        Path backup = folder.resolve("backup");
+        try (Postgres postgres = new Postgres(CHILDREN)) {
+            Instant start;
+            try (TestCluster old = TestCluster.of(3, Copy.SETTINGS).start()) {
+                old.done("backup", backup);
+                Copy copy = new Copy(old, postgres, "acme");
+                copy.nextLarge();
+                Instant sent = Instant.now().plusSeconds(1);
+                Events.send(old, Events.json("third", "calls", 1, sent, 3));
+                start = Instant.ofEpochSecond(sent.getEpochSecond() / 4 * 4);
+                copy.awaitSealedBefore(start.plusSeconds(4));
+                new Copy(old, postgres, "cut").sink().exits(0);
+                // As a sink leaves it that has stored the windows, and not yet their adjustments.
+                postgres.sql("UPDATE cut.sizes SET whole_before = '" + start + "'");
+                old.done("patch", "v1", "--jar", old.jar(PostgresSinkTest.AlwaysFails.class));
+                copy.send("calls", start, 1000);
+                copy.sink().exits(3);
+            }
+            try (TestCluster fresh = TestCluster.awaitingRestore(Copy.SETTINGS).start()) {
+                fresh.restoreAndConfirm(backup);
+                Copy copy = new Copy(fresh, postgres, "acme");
+                Copy cut = new Copy(fresh, postgres, "cut");
+                copy.awaitSealedBefore(copy.nextLarge());
+                copy.sink().exits(0);
+                cut.sink().exits(0);
+
+                assertThat(copy.invoice(start, 4)).contains("as was_uncorrected");
+                assertThat(copy.invoice("third", start, 4)).isEqualTo("calls 3");
+                assertThat(cut.invoice("third", start, 4)).contains("as was_uncorrected");
+
+                postgres.sql("DELETE FROM cut.missed WHERE reason = 'was_uncorrected'");
+                cut.sink().exits(0);
+                assertThat(cut.invoice("third", start, 4)).isEqualTo("calls 3");
+            }
+        }
+    }
+
     private static Instant sealed(Copy copy) throws Exception {
         Instant start = copy.nextLarge();
         copy.send("calls", start, 7);
