@@ -1,4 +1,4 @@
-# A restore after a jump of log time bills backfills twice (open)
+# A restore after a jump of log time bills backfills twice
 
 **Found by** a tester of clocks, a model.
 
@@ -6,8 +6,8 @@
 
 **Cause.** `Restoration.store` leaves out such a window's rows, but took every adjustment.
 
-**Fix.** None yet. It is to leave out the adjustments of those windows too, from cluster version 2.
+**Fix.** It leaves out the adjustments of those windows too, from cluster version 2.
 
 **Cost.** Their positions are gaps in the feed.
 
-**Test.** `RestoreTest.afterAJumpOnlyTheAdjustmentsOfRestoredWindowsAreTaken`, which is expected to fail.
+**Test.** `RestoreTest.afterAJumpOnlyTheAdjustmentsOfRestoredWindowsAreTaken`.

@@ -295,7 +295,8 @@ final class Restoration {
             own.keySet().removeIf(bucket -> !progress.holds(bucket));
             archive.put(sealed, own);
         } else if (record instanceof BackupRecord.Adjusted adjusted
-                && !progress.group().isLedgerShard()) {
+                && !progress.group().isLedgerShard()
+                && !isLeftOut(adjusted.block().window(), slice)) {
             revisions.restore(adjusted.block());
         } else if (record instanceof End end) {
             if (nothingLost && end.leavesLate() && slice.isDated() && !slice.dropLate()) {
@@ -356,6 +357,13 @@ final class Restoration {
                         resendsUntilS,
                         settings)
                 .forEach(flaw -> revisions.take(new Revise.GiveUp(flaw)));
+    }
+
+    /** The events of a window that a jump sealed too soon are sent again, so its adjustments must go with its rows. */
+    private boolean isLeftOut(Window window, RestoreSlice slice) {
+        return slice.clocksJumped()
+                && settings.sealsAtS(window) > takenThroughS()
+                && progress.routing().clusterVersion() >= ClusterVersion.SECOND;
     }
 
     private void noteEvents(BackupRecord record) {

@@ -69,7 +69,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backup and restore between ledgers that the test drives entry by entry. */
 class RestoreTest {
@@ -585,7 +584,6 @@ class RestoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the adjustments of left-out windows are restored", withExceptions = AssertionError.class)
     void afterAJumpOnlyTheAdjustmentsOfRestoredWindowsAreTaken() throws IOException {
         Ledger old = withSealedHour();
         old.runUntil(HOUR_S + 30 * DAY_S);
