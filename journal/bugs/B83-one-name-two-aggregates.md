@@ -6,6 +6,6 @@
 
 **Cause.** A repeated name was checked only within a type.
 
-**Fix.** `MeterSlips` refuses it in a new build. A jar, or two versions within one period, can still give both rows, each with its right number.
+**Fix.** `MeterSlips` refuses it in a new build, unless the definition says `verbatim`. A jar, or two versions within one period, can still give both rows, each with its right number.
 
 **Test.** `BuildOptionsTest.aSlipThatWouldBillNothingOrTwoRowsIsRefusedInANewBuildOnly`.

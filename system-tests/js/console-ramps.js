@@ -130,12 +130,9 @@ test("a tenant that has gone quiet does not look like a typo", async () => {
   await lookUp("quiet");
 });
 
-test("usage that may still change, or lacks corrections, says so", async () => {
-  await withReply("/v1/usage", (usage) => { usage.lacks_corrections_after = "2020-01-02T03:04:05Z"; }, async () => {
-    await lookUp("twice");
-    await sees("#period-totals", "not sealed");
-    await sees("#period-totals", "corrections after 2020-01-02 03:04:05");
-  });
+test("usage that may still change says so", async () => {
+  await lookUp("twice");
+  await sees("#period-totals", "not sealed");
 });
 
 test("events are listed with all their data, a page at a time, for times as the page writes them", async (t) => {

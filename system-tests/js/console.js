@@ -64,6 +64,7 @@ async function checkStaleDialog() {
 /** The plan is paused. A "Resume" that is held up on its way must not undo a later pause. */
 async function checkDelayedCommand() {
   await page.route("**/v1/commands*", async (route) => {
+    await command({ command: "pause" }); // A new revision, or the held call would be a resend of the next.
     await command({ command: "resume" });
     await command({ command: "pause" });
     await route.continue();

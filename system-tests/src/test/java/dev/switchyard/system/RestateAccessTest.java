@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.job.Event;
@@ -76,11 +77,16 @@ class RestateAccessTest {
         Window large = backfilled("single", 1200);
         CompletableFuture<JsonNode> reply = restateSlowly(operator("cy"), large, "patient");
 
-        Cli single = CLUSTER.run(
-                "restate", "--from", start(large), "--to", end(large), "--with", "v1", "--tenant", "single");
+        ClusterApi otherNode = new ClusterApi(CLUSTER.endpoints().only(1));
+        String path = "/v1/restate" + span(large, CLUSTER.status().logTime()) + "&with=v1&tenant=single";
+        Throwable single = catchThrowable(() -> otherNode.post(path, Map.of(), JsonNode.class));
         Files.createFile(folder.resolve("signal"));
 
-        assertThat(single.exits(1).stderr()).contains("under way for all tenants");
+        assertThat(single)
+                .hasMessageContaining("under way for all tenants")
+                .isInstanceOfSatisfying(
+                        ApiException.class,
+                        refusal -> assertThat(refusal.status()).isEqualTo(409));
         reply.join();
         assertThat(biller.invoice("single", large)).isEqualTo(" / calls 200 2000");
     }

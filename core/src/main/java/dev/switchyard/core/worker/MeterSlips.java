@@ -93,9 +93,11 @@ public final class MeterSlips {
         String name = definition.path("name").asText();
         String aggregate = definition.path("aggregate").asText("sum");
         return Optional.ofNullable(byName.put(name, aggregate))
-                .filter(earlier -> !earlier.equals(aggregate))
+                .filter(earlier -> !earlier.equals(aggregate)
+                        && !definition.path(MeterDefinitions.VERBATIM).booleanValue())
                 .map(earlier -> "'" + name + "' is already a " + earlier
-                        + ", so an invoice would have two rows of it; give the " + aggregate + " another name");
+                        + ", so an invoice would have two rows of it; give the " + aggregate
+                        + " another name, or add \"verbatim\": true");
     }
 
     private static Optional<String> find(Stream<String> texts, Pattern slip, String why) {

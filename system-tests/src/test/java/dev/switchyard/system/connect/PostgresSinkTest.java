@@ -95,7 +95,7 @@ class PostgresSinkTest {
     void rowsThatDifferOnlyInAggregateOrDimensionsStayApartThroughAnAmendment() throws IOException {
         CLUSTER.done("patch", "v1", "--set", """
                 meters=[{"name": "m", "type": "vm", "aggregate": "max", "by": ["value"]},
-                        {"name": "m", "type": "login", "aggregate": "distinct"}]""");
+                        {"name": "m", "type": "login", "aggregate": "distinct", "verbatim": true}]""");
         Instant time = Instant.now();
         for (int value = 1; value <= 2; value++) {
             Events.send(

@@ -40,7 +40,7 @@ function periodParts(name, { error, status, sealed, through, adjusted_totals: to
     heading,
     status === "incomplete" && el("p.warn", `This is known to be incomplete${doubt ? `: ${doubt}` : ""}.`),
     !sealed && note("This is not sealed, so it may still change."),
-    lacking && el("p.warn", `A lost cluster's corrections after ${moment(lacking)} UTC are missing.`),
+    lacking && el("p.warn", `This lacks any correction that a lost cluster made after its backup of ${moment(lacking)} UTC.`),
     keys?.length > 0 && el("p.warn", `The events do not say for sure what runs: ${keys.join("; ")}`),
     totals?.length ? table(["Meter", "#Value"], totals.map((row) => [meterOf(row), valueOf(row)])) : note("No usage in a final window."),
   ];
