@@ -8,7 +8,7 @@
 
 **Fix.** A replica that has set files aside keeps its gate closed until an attempt with all the peers that answer finds nothing more. It need not if they are two or more, and have all caught up.
 
-**Not covered:** an attempt that fails, as on a full disk, counts as made. So does one in which a peer does not say what it has left. The commit mark is then the only guard, as before.
+**Not covered:** an attempt that fails, as on a full disk, counts as made. So does one that a peer answers with an error, as 0.5 does. The commit mark is then the only guard, as before.
 
 **Cost.** Such a replica passes its gate a round or two later, and may reopen once more.
 

@@ -7,6 +7,7 @@ import dev.switchyard.raft.message.Report;
 import dev.switchyard.raft.message.Stretch;
 import dev.switchyard.raft.store.LogFile;
 import dev.switchyard.raft.store.LogFolder;
+import dev.switchyard.transport.RpcException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -88,13 +89,18 @@ final class Refiller {
         }
         List<PeerEntries> sources = new ArrayList<>();
         List<Stretch> pieces = new ArrayList<>();
-        for (String node : nodes) {
+        for (String node : List.copyOf(nodes)) {
             PeerEntries source = new PeerEntries(replica, node);
             try {
                 pieces.addAll(source.remains(last.index()));
                 sources.add(source);
             } catch (CompletionException e) {
                 LOG.debug("{} does not say what it has left of {}", node, replica.group(), e);
+                if (e.getCause() instanceof RpcException failure
+                        && (failure.kind() == RpcException.Kind.NO_REPLY
+                                || failure.kind() == RpcException.Kind.UNREACHABLE)) {
+                    nodes.remove(node); // The attempt does not count as made with it.
+                }
             }
         }
         try {

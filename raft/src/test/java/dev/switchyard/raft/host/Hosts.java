@@ -13,6 +13,7 @@ import dev.switchyard.testing.disk.FaultyDisk;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcClient;
+import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcServer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,6 +54,10 @@ final class Hosts implements AutoCloseable {
     private final Map<String, Node> running = new ConcurrentHashMap<>();
     private final Map<String, String> machineOfNode = new ConcurrentHashMap<>();
     private final Set<String> isolated = ConcurrentHashMap.newKeySet();
+    /** Their first call for each node's remains gets no reply. */
+    final Set<String> losingRemains = ConcurrentHashMap.newKeySet();
+
+    private final Set<String> lostRemains = ConcurrentHashMap.newKeySet();
     private final Set<String> acksLostAt = ConcurrentHashMap.newKeySet();
     private final Set<String> deaf = ConcurrentHashMap.newKeySet();
     private final Map<String, Integer> delaysMs = new ConcurrentHashMap<>();
@@ -144,6 +149,9 @@ final class Hosts implements AutoCloseable {
         return new Rpc() {
             @Override
             public CompletableFuture<Bytes> call(String address, int method, Duration timeout, Bytes... body) {
+                if (method == Peers.REMAINS && losingRemains.contains(name) && lostRemains.add(name + " " + address)) {
+                    return CompletableFuture.failedFuture(new RpcException(RpcException.Kind.NO_REPLY, "lost"));
+                }
                 CompletableFuture<Bytes> reply = stalls.getOrDefault(name, CompletableFuture.completedFuture(null))
                         .thenCompose(open -> rpc.call(address, method, timeout, body));
                 // Only a request with entries is waited for so long.

@@ -55,8 +55,10 @@ class RefillTest {
     }
 
     /** Commit marks are not synced, so nothing then shows that the cut logs lack anything. */
-    @Test
-    void theOnlyTwoCopiesAreDamagedAndAPowerCutTakesTheirMarks() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theOnlyTwoCopiesAreDamagedAndAPowerCutTakesTheirMarks(boolean repliesAreLost) throws IOException {
+        hosts.losingRemains.addAll(repliesAreLost ? ABC : List.of());
         hosts.stop("c");
         hosts.append(12, 100);
         long last = markAndStop(List.of("a", "b"));
