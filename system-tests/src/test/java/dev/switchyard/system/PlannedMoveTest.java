@@ -161,6 +161,22 @@ class PlannedMoveTest {
     }
 
     @Test
+    void aRestoreWithoutTheOptionUsesALastBackupUpToo(@TempDir Path folder) throws IOException {
+        Settings settings = Settings.of(List.of(2L), 4, 1, 1, 1);
+        Path last = folder.resolve("last");
+        try (TestCluster old = TestCluster.of(3, settings).start()) {
+            old.done("backup", last, "--close");
+        }
+        try (TestCluster second = TestCluster.awaitingRestore(settings).start()) {
+            second.done("restore", last);
+        }
+        try (TestCluster third = TestCluster.awaitingRestore(settings).start()) {
+            assertThat(third.run("restore", last, "--nothing-lost").exits(1).stderr())
+                    .contains("has gone on from this backup");
+        }
+    }
+
+    @Test
     void aClosedClusterStillBillsItsLateListSoThatAMoveLosesNoneOfIt(@TempDir Path folder) throws IOException {
         Settings settings = Settings.of(List.of(2L), 4, 1, 1, 3);
         Window span = Window.containing(2, Instant.now().getEpochSecond() - 3600);

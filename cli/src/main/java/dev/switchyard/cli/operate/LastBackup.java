@@ -50,6 +50,10 @@ final class LastBackup {
         }
     }
 
+    boolean isUsed() throws IOException {
+        return user() != null;
+    }
+
     private @Nullable Cluster user() throws IOException {
         if (Files.notExists(mark)) {
             return null;

@@ -99,7 +99,7 @@ public final class RestoreCommand extends ClusterCommand {
     /** Null for a file. See {@link ArchiveRestore.Upload}. */
     private @Nullable LongSupplier relive;
 
-    /** Null unless this is a planned move. */
+    /** Null unless the file is from {@code backup --close}. */
     private @Nullable LastBackup last;
 
     private boolean leavesLate;
@@ -173,9 +173,9 @@ public final class RestoreCommand extends ClusterCommand {
                     "the old cluster's late list had unbilled events, or could not be read, and no backup holds it;"
                             + " run `late bill` there and back up again, or add --drop-late to give them up");
         }
-        if (nothingLost && BackupFile.carriesIdentities(backup.start())) {
+        last = BackupFile.carriesIdentities(backup.start()) ? new LastBackup(file, backup.start()) : null;
+        if (nothingLost && last != null) {
             String id = connect().status().clusterId();
-            last = new LastBackup(file, backup.start());
             // Its founding shows only once the restore has begun, which rules out an archive.
             last.requireUnusedBut(user -> user.id().equals(id));
         }
@@ -265,7 +265,7 @@ public final class RestoreCommand extends ClusterCommand {
             IdentityTrailer identities = source.equals(file) ? backup.identities() : null;
             long lastByte = (identities == null ? in.length() : identities.historyBytes()) - 1;
             RestoreProgress progress = offer(api, backup, 0, new byte[0]);
-            if (last != null) {
+            if (nothingLost && last != null) {
                 last.requireUnusedBut(heir(progress)::equals);
             }
             while (!progress.done()) {
@@ -276,7 +276,7 @@ public final class RestoreCommand extends ClusterCommand {
                     carryIdentities(api, backup);
                     forgottenThroughS = relive == null ? forgottenThroughS : relive.getAsLong();
                     if (last != null) {
-                        last.markRestored(heir(progress));
+                        mark(last, heir(progress));
                     }
                 }
                 // With no identities to wait for, senders need not wait for a long history either.
@@ -297,6 +297,20 @@ public final class RestoreCommand extends ClusterCommand {
             throw begun && !refused
                     ? Failure.unknown("the restore is part done; run it again with the same file: " + e.getMessage())
                     : e;
+        }
+    }
+
+    /** An ordinary restore vouches for nothing, so it may take a file that is used, or that lies where nothing can be written. */
+    private void mark(LastBackup backup, LastBackup.Cluster heir) throws IOException {
+        try {
+            if (nothingLost || !backup.isUsed()) {
+                backup.markRestored(heir);
+            }
+        } catch (Failure e) {
+            if (nothingLost) {
+                throw e;
+            }
+            out.note("Warning: " + e.getMessage());
         }
     }
 
