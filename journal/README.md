@@ -15,6 +15,8 @@ written before any code.
 | | [The last good copy](last-good-copy.md) | What is damage, and when may a replica delete anything? |
 | | [Waiting for room](waiting-for-room.md) | What does a replica do on a full disk, and how is every failed write tested? |
 | | [Founding once](founding-once.md) | How is `--found` safe at every start? |
+| | [One copy of a group](one-copy-of-a-group.md) | What proves that a group or a cluster does not exist already? |
+| | [Piecing a log together](piecing-a-log-together.md) | How does a group go on when every copy is damaged somewhere? |
 | | [Raft transport](raft-transport.md) | Ratis's gRPC, or our own? |
 | | [Restart](restart.md) | How does a start not depend on how much log is kept? |
 | | [Loading](loading.md) | How is a replica useful before it has read its identities? |
@@ -38,6 +40,7 @@ written before any code.
 | | [Conversion](conversion.md) | How is the data of 0.1 to 0.4 converted once, and what still is not? |
 | | [Hour ownership](hour-ownership.md) | One rule for every size, or hours as sums of minutes? |
 | | [Log time](log-time.md) | What is the time when one clock is wrong, or all jump? |
+| | [One wrong clock or file](one-wrong-clock-or-file.md) | How does neither change a count? |
 | | [A dead node's name](dead-name.md) | Why did DNS stop acks? |
 | | [Replica placement](replica-placement.md) | How are replicas moved without a stored plan? |
 | | [Copysets](copysets.md) | How are fatal pairs of failures made rarer? |
@@ -48,6 +51,7 @@ written before any code.
 | | [Ramp guard](ramp-guard.md) | When is a candidate bad, and its machine not to blame? |
 | | [Guarded sealing](guarded-sealing.md) | How does a bad version never reach an invoice, and what does that cost? |
 | | [Price ramps](price-ramps.md) | How is a change that is meant to alter totals guarded and timed? |
+| | [Guarded backfills](guarded-backfills.md) | Which build bills each row of a backfill? |
 | | [Stateful jobs](stateful-jobs.md) | How is a job that keeps state caught? |
 | | [Splitting logs](splitting-logs.md) | How does a cluster get more logs while it runs, and forget no identity? |
 | | [Growth, measured](growth-measured.md) | What do 3, 12 and 48 machines hold, founded or grown, and what broke? |
@@ -103,18 +107,22 @@ written before any code.
 | | [Hostile jobs](hostile-jobs.md) | How does a job's mistake stop only its version? |
 | | [Backup](backup.md) | How is history restored without changing a sealed reply? |
 | | [A planned move](planned-move.md) | How is the last backup known to hold every event? |
+| | [A last backup is used once](last-backup-is-used-once.md) | When can `--nothing-lost` be true? |
 | | [Scale](scale.md) | What gives way first as machines are added? |
 | | [960 machines](thousand-machines.md) | Why does HTTP miss its limit on 960 one-core machines? |
 | | [Ledger shards](ledger-shards.md) | How are rows divided while a window keeps one version? |
 | | [Adjustments](adjustments.md) | How is a sealed window corrected exactly once? |
 | | [Revisions](revisions.md) | How far can one model replace the special cases of correcting? |
 | | [Levels](levels.md) | How is what runs billed, with no state to move in a ramp? |
+| | [Levels and doubts](levels-and-doubts.md) | What does a level do while its job is not known? |
 | | [The archive](archive.md) | How does one layout serve disputes, repairs and a restore? |
+| | [A restore decides nothing](restore-decides-nothing.md) | How does an archive give back what was decided? |
 | Around it | [Local cluster](local-cluster.md) | How does `up` found once, and know its processes? |
 | | [Kubernetes](kubernetes.md) | What holds a rolling update until a node has caught up? |
 | | [Kafka redelivery](kafka-redelivery.md) | Did a dead letter's event count after all? |
 | | [Sending damaged files](sending-damaged-files.md) | Should `send` salvage events? |
 | | [PostgreSQL sink](postgres-sink.md) | How does it keep up, and outlive a frozen copy? |
+| | [Right, or it fails](sink-right-or-fails.md) | How does a query of PostgreSQL know that its period is whole? |
 | | [Period export](period-export.md) | How is a month added up in bounded memory? |
 | | [Charts](console-charts.md) | Where does the console's history come from? |
 | Reference | [Internals](internals.md) | What are the timers, files and internal limits of release 0.3? |
@@ -128,6 +136,7 @@ written before any code.
 | | [A check of the promises](check-of-promises.md) | Do they hold while separate machines fail, and what do faults cost? |
 | | [What `chaos` could not see](blind-spots-of-chaos.md) | Which gaps let bugs by, and how were they closed? |
 | | [Checking the promises of 0.5](checking-the-promises-of-0.5.md) | Does a record of faults under load bear out each promise? |
+| | [Testing 0.6](testing-0.6.md) | What did testers find in 0.5 and in its fixes, and what did those cost? |
 | | [Ordinary mistakes](ordinary-mistakes.md) | What did new bad inputs break? |
 | | [Safeguards](safeguards.md) | Does each test fail without its safeguard? |
 | | [A quicker CI](quick-ci.md) | Why did it take 30 minutes on idle cores? |

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What became of one event.
  *
- * @param verdict {@code UNKNOWN} only if the client gave up or was closed: send the event again
+ * @param verdict {@code UNKNOWN} if the client gave up, was closed, or left a stalled log: send the event again
  * @param loggedAt the log time at which it was accepted; null for any other verdict
  * @param wasInDoubt whether some attempt got no answer, so that a {@code DUPLICATE} may be of this very event
  * @param problem why it is invalid or unknown

@@ -120,7 +120,7 @@ public final class RampCommand extends CommandGroup {
             description = {
                 "Run a candidate in shadow, then step it up on a schedule.",
                 "The cluster stops or rolls it back if it crashes, falls behind or gives other totals.",
-                "No window seals with totals that differ from the base's: the guard repairs it first."
+                "No window that opens during the plan seals with totals that differ from the base's."
             })
     static final class StartCommand extends ClusterCommand {
         @Mixin
