@@ -8,4 +8,4 @@
 
 **Still open.** No fix was built. Checking the key against the declared field would refuse composite keys. Naming each stop that ends nothing would also name every event outside a `where`. The lead is to run both builds on the log's latest events before such a change.
 
-**Test.** None.
+**Test.** `LevelKeysTest`, which is expected to fail.

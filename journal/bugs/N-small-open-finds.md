@@ -14,4 +14,3 @@ Found at 80521c7c by testers, all models, on real processes. None has a committe
 
 - Nothing limits a tenant's keys. An export of all tenants waits for a huge one.
 - A rebooted node waits for room on a peer whose full disk alone holds some entry.
-- By reading: `restate` keeps its build even if it is then refused, so that build's levels bind their names.

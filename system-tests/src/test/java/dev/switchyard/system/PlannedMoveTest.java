@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 class PlannedMoveTest {
@@ -174,6 +175,28 @@ class PlannedMoveTest {
             assertThat(third.run("restore", last, "--nothing-lost").exits(1).stderr())
                     .contains("has gone on from this backup");
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the mark of use lies beside the file, and a copy has none",
+            withExceptions = AssertionError.class)
+    void aCopyOfAUsedLastBackupDoesNotVouch(@TempDir Path folder) throws Exception {
+        Settings settings = Settings.of(List.of(2L), 4, 1, 1, 1);
+        Path last = folder.resolve("last");
+        Cli again = SetUp.resultOf(() -> {
+            try (TestCluster old = TestCluster.of(3, settings).start()) {
+                old.done("backup", last, "--close");
+            }
+            try (TestCluster second = TestCluster.awaitingRestore(settings).start()) {
+                second.done("restore", last, "--nothing-lost");
+                TestCluster.await("it takes events", () -> sendOne(second).contains("\"accepted\""));
+            }
+            try (TestCluster third = TestCluster.awaitingRestore(settings).start()) {
+                return third.run("restore", Files.copy(last, folder.resolve("copy")), "--nothing-lost");
+            }
+        });
+        assertThat(again.exits(1).stderr()).contains("has gone on from this backup");
     }
 
     @Test

@@ -3,8 +3,11 @@ package dev.switchyard.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -45,6 +48,36 @@ class RestoredPatchesTest extends ArchivedCluster {
             throw new IllegalStateException("the set-up failed", e);
         }
         assertThat(billed).isEqualTo("7");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restored guard compares with its base's latest build",
+            withExceptions = AssertionError.class)
+    void aPlainPatchOfAGuardsBaseAfterItsPlanRepricesNothing() throws Exception {
+        String billed = SetUp.resultOf(() -> {
+            Window large = LargeWindow.startingIn(45, 76);
+            found(large.sizeS(), 1);
+            cluster.done("deploy", "v2");
+            Instant step = Biller.start(large).minusSeconds(SMALL_S);
+            cluster.done("ramp", "start", "v2", "--steps", "100", "--over", "2s", "--at", step);
+            TestCluster.await("the window opens", () -> {
+                new Biller(cluster).backfill(List.of(Biller.event("other", Instant.ofEpochSecond(nowS()), 1)));
+                return nowS() >= large.startS();
+            });
+            sendAndAwaitSealed();
+            TestCluster.await(
+                    "the plan completes", () -> cluster.status().ramp().phase() == Status.Phase.COMPLETE);
+            user().awaitLogTime(Biller.start(large).plusSeconds(18));
+            cluster.done("patch", "v1", "--set", "scale=10");
+
+            assertThat(restore()).as("the time of the loss").isLessThan(large.endS());
+
+            return cluster.run("export", "--from", Biller.start(large), "--to", Biller.end(large), "--wait", "8m")
+                    .exits(0)
+                    .stdout();
+        });
+        assertThat(billed).contains("\"acme\",\"calls\",1,7,");
     }
 
     /** Returns a window that was final before the patch, and is not sealed. */

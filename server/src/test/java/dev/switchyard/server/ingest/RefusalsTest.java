@@ -42,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RefusalsTest extends IngestFixture {
     private static final String CUT_EMOJI = "key\uD83D";
@@ -191,6 +192,40 @@ class RefusalsTest extends IngestFixture {
 
     @Test
     void aReaderThatAllowsEmptyPagesWalksOverBilledEventsInSeveralCalls() throws InterruptedException {
+        billManyLateEvents();
+
+        LateEvents step =
+                first.ingest.refusals().listing().late(null, null, 10, true).join();
+
+        assertThat(step.events()).isEmpty();
+        assertThat(step.next()).isNotNull();
+        assertThat(first.ingest
+                        .refusals()
+                        .listing()
+                        .late(null, step.next(), 10)
+                        .join()
+                        .next())
+                .isNull();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "billed events stay in the list, and a listing walks over them all",
+            withExceptions = AssertionError.class)
+    void aListThatIsWhollyBilledIsReadInOneStep() throws InterruptedException {
+        try {
+            billManyLateEvents();
+        } catch (AssertionError e) {
+            throw new IllegalStateException("the set-up failed", e);
+        }
+
+        LateEvents step =
+                first.ingest.refusals().listing().late(null, null, 10, true).join();
+
+        assertThat(step.next()).isNull();
+    }
+
+    private void billManyLateEvents() throws InterruptedException {
         Verdicts adjusted =
                 new Verdicts(Verdicts.Outcome.JUDGED, MockNodes.LOG_TIME_S, new byte[] {Verdict.ADJUSTED.code()});
         PartitionIngress backfill =
@@ -206,19 +241,6 @@ class RefusalsTest extends IngestFixture {
             backfill.submit(cluster.partitionOf(event), large).join();
         }
         await(() -> late(0).isEmpty());
-
-        LateEvents step =
-                first.ingest.refusals().listing().late(null, null, 10, true).join();
-
-        assertThat(step.events()).isEmpty();
-        assertThat(step.next()).isNotNull();
-        assertThat(first.ingest
-                        .refusals()
-                        .listing()
-                        .late(null, step.next(), 10)
-                        .join()
-                        .next())
-                .isNull();
     }
 
     /** A backfill whose first verdict was lost is a duplicate. After a split, it may go to another log than refused it. */

@@ -69,6 +69,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backup and restore between ledgers that the test drives entry by entry. */
 class RestoreTest {
@@ -733,6 +734,46 @@ class RestoreTest {
                     .write(rows.putString("tenant-" + i).putString("calls").putVarint(3));
         }
         return rows.bytes();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restored cluster takes any position below its own",
+            withExceptions = AssertionError.class)
+    void aRestoredClusterRefusesAStrangersPosition() throws IOException {
+        long strangers = withOwnPositions(HOUR_S + 1).state.reads().position();
+        Ledger fresh = new Ledger(SETTINGS, true, "v2", HOUR_S + 7200);
+        fresh.restore(withOwnPositions(HOUR_S).backup(), false);
+        fresh.runUntil(HOUR_S + 5 * 3600);
+        if (!fresh.state.reads().isForeign(Long.MAX_VALUE, fresh.state.reads().position())) {
+            throw new IllegalStateException("the restore has not ended");
+        }
+
+        assertThat(fresh.state.reads().isForeign(strangers, fresh.state.reads().position()))
+                .as("%d is refused", strangers)
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "there are only 131,072 ranges of positions", withExceptions = AssertionError.class)
+    void aClusterRefusesAnEarlierFoundingsPositionWheneverThatWas() throws IOException {
+        long earlier = withOwnPositions(HOUR_S).state.reads().position();
+        Ledger later = withOwnPositions(HOUR_S + 131_072);
+        later.runUntil(later.state.timeS() + 7200);
+
+        assertThat(later.state.reads().isForeign(earlier, later.state.reads().position()))
+                .as("%d is refused", earlier)
+                .isTrue();
+    }
+
+    private Ledger withOwnPositions(long foundedS) throws IOException {
+        Ledger ledger = new Ledger(SETTINGS, false, "v1", foundedS);
+        ledger.state = ledger.newState();
+        ledger.state.useOwnPositions();
+        ledger.runUntil(foundedS + 1);
+        ledger.count(Window.containing(60, foundedS + 60));
+        ledger.runUntil(foundedS + 7000);
+        return ledger;
     }
 
     private Ledger withSealedHour() throws IOException {

@@ -9,6 +9,8 @@ import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.system.Cli;
+import dev.switchyard.system.SetUp;
 import dev.switchyard.system.TestCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -129,6 +131,42 @@ class LateAdditionInvoicesTest {
             throw new IllegalStateException("the set-up failed", e);
         }
         assertThat(said).doesNotContain("switchyard:");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a cluster does not know the builds of its former eras",
+            withExceptions = AssertionError.class)
+    void aCaughtJarsWindowsFromBeforeAMoveAreRefused(@TempDir Path folder) throws Exception {
+        Path signal = folder.resolve("add-now");
+        Path backup = folder.resolve("backup");
+        Path jar = folder.resolve("job.jar");
+        Object[] patch = {"patch", "v1", "--jar", jar, "--set", "signal=" + signal};
+        Cli export = SetUp.resultOf(() -> {
+            Instant from;
+            try (TestCluster old = TestCluster.of(3, SETTINGS).start()) {
+                Files.copy(old.jar(AddsAgain.class), jar);
+                old.done(patch);
+                Instant time = Instant.now();
+                from = Instant.ofEpochSecond(Events.window(time).startS());
+                Events.send(old, Events.json("acme", "calls", 1, time, 7));
+                old.done("backup", backup, "--close");
+            }
+            try (TestCluster heir = TestCluster.awaitingRestore(SETTINGS).start()) {
+                heir.done(patch);
+                heir.done("restore", backup, "--nothing-lost");
+                Object[] invoice = {"export", "--from", from, "--to", from.plusSeconds(2)};
+                assertThat(heir.run(invoice).exits(0).stdout()).contains("acme");
+                Events.send(heir, Events.json("other", "calls", 2, Instant.now(), 7));
+                Files.createFile(signal);
+                TestCluster.await(
+                        "the job is caught",
+                        () -> Json.MAPPER.valueToTree(heir.status()).toString().contains("process had returned"));
+                return heir.run(invoice);
+            }
+        });
+        assertThat(export.stderr()).contains("may lack additions");
+        assertThat(export.exitCode()).isOne();
     }
 
     private static void assertRefusesInvoices(TestCluster cluster, Instant from) {

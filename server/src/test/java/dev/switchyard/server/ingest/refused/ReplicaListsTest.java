@@ -23,6 +23,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaListsTest {
     private static final byte BILLABLE = Verdict.TOO_LATE.code();
@@ -127,6 +128,17 @@ class ReplicaListsTest {
         assertThat(flooded.page(null, null, 1).dropped()).isEqualTo(300 - kept);
         assertThat(quiet.all(null, 1000)).hasSize(50);
         assertThat(upgraded.all(null, 1000)).hasSize(300);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a full list drops its oldest events, billed or not", withExceptions = AssertionError.class)
+    void aFullListKeepsEveryUnbilledEventThatItTook() throws IOException {
+        Log log = new Log();
+        log.appendLarge(300, false);
+
+        ReplicaLists.fit(List.of(log.lists), 20_000_000);
+
+        assertThat(log.all(null, 1000).size()).isEqualTo(300);
     }
 
     @Test

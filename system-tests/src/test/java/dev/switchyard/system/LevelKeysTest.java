@@ -1,0 +1,74 @@
+package dev.switchyard.system;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.job.Event;
+import dev.switchyard.job.Job;
+import dev.switchyard.job.LevelSource;
+import dev.switchyard.job.Meter;
+import dev.switchyard.job.Meters;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+@Tag("long")
+class LevelKeysTest {
+    /** Declares the same source however it spells the key. */
+    public static final class PrefixesKeys implements Job {
+        private String prefix = "";
+
+        @Override
+        public void configure(Map<String, String> settings) {
+            prefix = settings.getOrDefault("prefix", "");
+        }
+
+        @Override
+        public Set<LevelSource> levels() {
+            return Set.of(new LevelSource("vcpus", "vm", "id, value"));
+        }
+
+        @Override
+        public void process(Event event, Meters meters) {
+            meters.setLevel(Meter.level("vcpus"), prefix + event.data().get("id"), event.value());
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing compares the keys that two builds make", withExceptions = AssertionError.class)
+    void aStopEndsItsLevelAfterAnAttemptToSpellKeysAnew() throws Exception {
+        String invoice = SetUp.resultOf(() -> {
+            try (TestCluster cluster =
+                    TestCluster.of(3, Settings.of(List.of(2L), 8, 1, 1, 1)).start()) {
+                HttpUser user = new HttpUser(cluster.api());
+                Path jar = cluster.jar(PrefixesKeys.class);
+                cluster.done("patch", "v1", "--jar", jar, "--set", "prefix=vm-");
+                user.awaitLogTime(Instant.now().plusSeconds(4));
+                assertThat(invoiceAfterSetting(cluster, 4)).contains("vcpus");
+
+                // A refusal would be right, so the exit code is free.
+                cluster.run("patch", "v1", "--jar", jar, "--set", "prefix=VM-");
+                user.awaitLogTime(Instant.now().plusSeconds(4));
+
+                return invoiceAfterSetting(cluster, 0);
+            }
+        });
+        assertThat(invoice).doesNotContain("vcpus");
+    }
+
+    private static String invoiceAfterSetting(TestCluster cluster, int vcpus) {
+        Instant time = Instant.now();
+        new HttpUser(cluster.api())
+                .sendNew(List.of(HttpUser.event("acme", "vm", time, Map.of("id", "1", "value", vcpus))));
+        Window next = Window.containing(2, time.getEpochSecond() + 2);
+        return cluster.run("export", "--from", Biller.start(next), "--to", Biller.end(next), "--wait", "2m")
+                .exits(0)
+                .stdout();
+    }
+}
