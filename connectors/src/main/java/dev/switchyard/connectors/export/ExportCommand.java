@@ -7,6 +7,7 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
 import dev.switchyard.cli.Text;
+import dev.switchyard.client.api.ApiException;
 import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.protocol.Window;
@@ -161,8 +162,12 @@ public final class ExportCommand implements Subcommand {
                 ? new PeriodExport(reads, tiles, tenant, standing, chosenFormat())
                 : new WindowExport(reads, span, tenant, standing, chosenFormat());
         return writer -> {
-            Export.Summary summary = export.writeTo(writer);
-
+            Export.Summary summary;
+            try {
+                summary = export.writeTo(writer);
+            } catch (ApiException e) {
+                throw Reads.explained(e);
+            }
             return new Export.Summary(
                     summary.windows(),
                     summary.rows(),

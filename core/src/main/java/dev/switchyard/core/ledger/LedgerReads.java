@@ -32,6 +32,7 @@ import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -207,7 +208,10 @@ public final class LedgerReads {
     public Supplier<Optional<LevelQuery.Answer>> levelsLater(LevelQuery query) {
         Optional<LevelHistory> levels = Optional.ofNullable(levels());
         AdjustmentView adjustments = adjustments();
-        return () -> levels.map(history -> history.answer(query, adjustments, archive::firstWithRowsS));
+        Map<LevelMeters, Long> unseenUntilS = levels.map(
+                        history -> history.unseenUntilS(query, window -> Optional.ofNullable(book.header(window))))
+                .orElse(Map.of());
+        return () -> levels.map(history -> history.answer(query, adjustments, archive::firstWithRowsS, unseenUntilS));
     }
 
     private boolean hasLevels() {

@@ -77,7 +77,8 @@ final class KeyWalk {
                 } else if (!stops && undefined.get(size).awaitsPatch(winner)) {
                     unsure = new Unsure(Ambiguity.BEFORE_PATCH, winner);
                 }
-                set(size, stops ? null : winner, Math.max(timeNanos, checkpointNanos));
+                Step level = undefined.get(size).mayHideChangeOf(winner) ? winner.inDoubt() : winner;
+                set(size, stops ? null : level, Math.max(timeNanos, checkpointNanos));
             }
         }
     }

@@ -113,9 +113,10 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
         Instant through = runs.isEmpty()
                 ? from
                 : Instant.ofEpochSecond(runs.get(runs.size() - 1).toS());
+        UsageTotals judged = totals.with(levels);
         UsageTotals.Overall shown = through.equals(to)
-                ? totals.withCorrections(overall, asked.incompleteWanted)
-                : totals.unsealed("partial");
+                ? judged.withCorrections(overall, asked.incompleteWanted)
+                : judged.unsealed("partial");
         Head head = new Head(
                 shown.status(),
                 shown.sealed(),
@@ -124,7 +125,7 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
                 through,
                 levels.asOf(windows),
                 totals.standing().lacksCorrectionsAfter(),
-                totals.standing().levelsInDoubt(),
+                judged.standing().levelsInDoubt(),
                 levels.ambiguous());
         return json.parts(json.object(head, totals.fields(json, new PageCursor(sorted.pages()))));
     }

@@ -53,8 +53,9 @@ record UsageQuery(WindowRun run, Selection rows, boolean incompleteWanted, Usage
 
     @Override
     public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted, LevelNotes levels) {
+        UsageTotals judged = totals.with(levels);
         UsageTotals.Overall overall =
-                totals.withCorrections(UsageTotals.Overall.of(windows, incompleteWanted), incompleteWanted);
+                judged.withCorrections(UsageTotals.Overall.of(windows, incompleteWanted), incompleteWanted);
         JsonParts json = new JsonParts();
         PageCursor groups = new PageCursor(sorted.pages());
         Source<JsonParts.Step> fields = json.array(
@@ -68,7 +69,7 @@ record UsageQuery(WindowRun run, Selection rows, boolean incompleteWanted, Usage
                 overall.status(),
                 overall.sealed(),
                 totals.standing().lacksCorrectionsAfter(),
-                totals.standing().levelsInDoubt(),
+                judged.standing().levelsInDoubt(),
                 levels.anyUnsealed() ? levels.asOf(windows) : null,
                 levels.ambiguous());
         return json.parts(json.object(head, fields));
