@@ -12,8 +12,9 @@ record Blobs(ObjectStore store, String prefix) {
         return sha256;
     }
 
+    /** An object in cold storage is listed, but cannot be read. */
     boolean has(String sha256) {
-        return store.read(prefix + sha256, 0, 1) != null;
+        return store.list(prefix).contains(sha256);
     }
 
     Bytes get(String sha256) {

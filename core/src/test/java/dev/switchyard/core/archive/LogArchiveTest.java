@@ -279,6 +279,17 @@ class LogArchiveTest {
     }
 
     @Test
+    void aJarInColdStorageIsFoundAndADeletedOneIsNot() {
+        Blobs jars = new ArchivedHistory(store, OWNER).jars;
+        String jar = jars.put(Bytes.of(new byte[] {1}));
+        store.cold.addAll(store.objects.keySet());
+        assertThat(jars.has(jar)).isTrue();
+
+        store.delete(jars.prefix() + jar);
+        assertThat(jars.has(jar)).isFalse();
+    }
+
+    @Test
     void aHistoryWhoseFirstPageHasAgedOutIsNotGoneOnWith() {
         Series pages = new ArchivedHistory(store, OWNER).pages;
         pages.create(0, Json.encode(HistoryPage.NONE), List.of());
