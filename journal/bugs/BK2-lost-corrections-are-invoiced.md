@@ -8,6 +8,6 @@
 
 **Fix.** From cluster version 2, a restore without `--nothing-lost` leaves a flaw on all time before the backup, which every reader heeds and every backup carries. `confirm-restore --corrections` ends it. An option of `restore` would need the answer before senders could go on, and a lasting flaw would spoil all history.
 
-**Cost.** One more step after a restore. A cluster that was restored earlier keeps only its warning. A sink keeps the flaw listed if its cluster is lost before the confirmation.
+**Cost.** One more step after a restore. A cluster that was restored earlier keeps only its warning.
 
 **Test.** `EveryReaderTest.noneBillsASpanThatIsUnsealedExpiredBeingRestatedOrLost`.

@@ -5,6 +5,7 @@ import dev.switchyard.core.invoice.Obstacle;
 import dev.switchyard.core.invoice.Obstacle.Kind;
 import dev.switchyard.core.invoice.Obstacles;
 import dev.switchyard.core.revision.Cells;
+import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.Tenants;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Json;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeS the log time at which the cluster had them
  */
-record ObstacleSpans(List<Obstacle> obstacles, long timeS) {
+record ObstacleSpans(List<Obstacle> obstacles, List<Flaw> flaws, long timeS) {
     /** Ends a statement that lists a span. If one with the same start is there, the row then covers both. */
     static final String OR_WIDEN = """
              ON CONFLICT (window_s, since, reason) DO UPDATE
@@ -33,19 +34,22 @@ record ObstacleSpans(List<Obstacle> obstacles, long timeS) {
 
     static ObstacleSpans of(BackupRecord.Start cluster) {
         return new ObstacleSpans(
-                Obstacles.of(cluster), cluster.history().newest().timeS());
+                Obstacles.of(cluster),
+                cluster.unfinished().flaws(),
+                cluster.history().newest().timeS());
     }
 
     /** Call it before the rows that they spoil are stored. */
     void list(Sql sql) {
-        list(sql, Kind.FLAWED, "uncorrected");
-        list(sql, Kind.LEVELS_IN_DOUBT, "levels_in_doubt");
+        list(sql, flaws.stream().filter(flaw -> !flaw.awaitsWord()).map(Flaw::cells), "uncorrected");
+        list(sql, flaws.stream().filter(Flaw::awaitsWord).map(Flaw::cells), "unconfirmed");
+        list(sql, ofKind(Kind.LEVELS_IN_DOUBT).map(Obstacle::cells), "levels_in_doubt");
     }
 
     /** Call it once the corrections are stored that have ended others. It spares what another sink has heard since. */
     void listOnly(Sql sql) {
         sql.update(
-                "DELETE FROM missed WHERE reason IN ('uncorrected', 'levels_in_doubt') AND coalesce(seen_at <= ?, true)",
+                "DELETE FROM missed WHERE reason IN ('uncorrected', 'unconfirmed', 'levels_in_doubt') AND coalesce(seen_at <= ?, true)",
                 Instant.ofEpochSecond(timeS));
         list(sql);
     }
@@ -79,8 +83,8 @@ record ObstacleSpans(List<Obstacle> obstacles, long timeS) {
     }
 
     /** An open doubt grows with each pass, since the view pays for each listed window. */
-    private void list(Sql sql, Kind kind, String reason) {
-        Cells all = ofKind(kind).map(Obstacle::cells).reduce(Cells.NONE, Cells::union);
+    private void list(Sql sql, Stream<Cells> spoiled, String reason) {
+        Cells all = spoiled.reduce(Cells.NONE, Cells::union);
         for (Cells.Stretch stretch : all.stretches()) {
             WindowRun run = stretch.windows();
             long untilS =

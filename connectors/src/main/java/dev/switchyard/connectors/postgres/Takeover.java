@@ -26,6 +26,12 @@ final class Takeover {
             INSERT INTO missed SELECT window_s, since, greatest(missed.until, level_feed.until), 'was_uncorrected', tenants
             FROM missed LEFT JOIN level_feed USING (window_s) WHERE reason = 'uncorrected' AND coalesce(seen_at >= ?, true)""" + ObstacleSpans.OR_WIDEN;
 
+    /** The new cluster answers for the windows that its backup had. Nobody has confirmed a lost one's later windows. */
+    private static final String KEEP_UNCONFIRMED = """
+            INSERT INTO missed SELECT window_s, greatest(since, lost), max(until), 'was_uncorrected'
+            FROM missed, (SELECT ?::timestamptz AS lost) AS backup
+            WHERE reason = 'unconfirmed' AND window_s = ? AND seen_at >= ? AND until > lost GROUP BY 1, 2""" + ObstacleSpans.OR_WIDEN;
+
     /** These hold a correction that the new cluster lacks, and it cannot give them again. */
     private static final String MISS_EXPIRED_LEVELS = """
             INSERT INTO missed SELECT size_s, min(first), expired, 'levels'
@@ -167,6 +173,9 @@ final class Takeover {
         long position = inheritance.sharedPosition(sharedEras);
         long restatements =
                 new Restatements(cluster.history().eras()).ofFirst(sharedEras).count();
+        if (!inheritance.hasOnlyMoved(sharedEras)) {
+            sql.update(KEEP_UNCONFIRMED, sealedBefore, sizeS, inheritance.sharedUntil(sharedEras));
+        }
         sql.update(MISS_EXPIRED_LEVELS, sizeS, expired, cluster.clusterId());
         sql.update(
                 COMPARE_LEVELS,

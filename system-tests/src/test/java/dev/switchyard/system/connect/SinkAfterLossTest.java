@@ -137,6 +137,32 @@ class SinkAfterLossTest {
     }
 
     @Test
+    void aRestoreCanBeConfirmedInTheClusterAfterNext() throws IOException {
+        Instant start;
+        try (TestCluster old = TestCluster.of(3, Copy.SETTINGS).start()) {
+            Copy copy = copy(old);
+            start = copy.nextLarge();
+            copy.send("calls", start, 7);
+            copy.awaitSealedBefore(start.plusSeconds(4));
+            old.done("backup", backup);
+        }
+        try (TestCluster second = TestCluster.awaitingRestore(Copy.SETTINGS).start()) {
+            second.done("restore", backup);
+            second.done("backup", folder.resolve("second"));
+            copy(second).sink().exits(0);
+        }
+        try (TestCluster third = TestCluster.awaitingRestore(Copy.SETTINGS).start()) {
+            third.done("restore", folder.resolve("second"));
+            copy(third).sink().exits(0);
+            assertThat(copy(third).invoice(start, 4)).contains("cannot be trusted");
+
+            third.done("confirm-restore", "--corrections");
+            copy(third).sink().exits(0);
+            assertThat(copy(third).invoice(start, 4)).isEqualTo("calls 7");
+        }
+    }
+
+    @Test
     void whatAnArchiveBringsBackIsReplacedAndWhatItLacksIsSetAside() throws IOException {
         Path archive = folder.resolve("archive");
         Retention retention = Retention.defaults(Copy.SETTINGS).withArchive(archive.toString(), null);
