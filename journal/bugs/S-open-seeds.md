@@ -1,5 +1,7 @@
 # What seeds 1,001 to 20,000 found, and what is still open
 
+Release 0.6 fixes the three bugs below. See the entries B61, BK52 and B62.
+
 Nearly all of them ran once, on builds up to 5977fcdf. Nineteen failed, though the first 1,000 had passed for a day. Eighteen of those pass with the fixes in the other `S-` entries.
 A change to `core` shifts what a seed does, and **the search has not been repeated since those fixes.** Expect it to find more. It takes about six core-hours.
 
