@@ -111,7 +111,7 @@ final class Simulation {
                 earlier != null,
                 FirstJob.of(FIRST_JAR, firstJob));
         referee = new Referee(world, charter, backup);
-        cluster = new Cluster(world, charter, referee::committed);
+        cluster = new Cluster(world, charter, referee::committed, referee::offering);
         client = new Client(cluster, referee);
         world.note(nodes + " nodes, " + settings + ", " + retention);
     }

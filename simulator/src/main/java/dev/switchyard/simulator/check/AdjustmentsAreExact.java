@@ -74,8 +74,8 @@ public final class AdjustmentsAreExact {
                                         each.start().getEpochSecond()),
                                 each.tenant())));
         newlyCovered(partition)
-                .forEach((cell, usage) -> check(
-                        cell, usage, slice.basis().builds(), Objects.requireNonNullElse(made.remove(cell), List.of())));
+                .forEach((cell, usage) ->
+                        check(cell, usage, slice, Objects.requireNonNullElse(made.remove(cell), List.of())));
         Violation.unless(made.isEmpty(), "adjustments with no new event behind them: %s", made.values());
     }
 
@@ -98,7 +98,7 @@ public final class AdjustmentsAreExact {
         return cells;
     }
 
-    private void check(Cell cell, List<Usage> usage, Map<String, String> builds, List<Adjustment> made) {
+    private void check(Cell cell, List<Usage> usage, AdjustmentSlice slice, List<Adjustment> made) {
         String owner = decisions.epochOf(cell.window).owner(Partitioner.bucket(cell.tenant));
         Set<String> deployed = decisions.state().config().builds().keySet();
         Set<String> billers = new HashSet<>(deployed.contains(owner) ? Set.of() : decisions.bases());
@@ -122,7 +122,7 @@ public final class AdjustmentsAreExact {
         }
         boolean isFirst = backfilled.add(cell);
         if (restating.isEmpty()) {
-            oneBuild.billed(cell.window, usage, builds, isFirst, rows);
+            oneBuild.billed(cell.window, usage, slice, isFirst, rows);
         }
         Violation.unless(isBilledBy(billers, usage, rows), "%s are not what %s make of %s", made, billers, usage);
         boolean mustMatch = restating.isEmpty()

@@ -1,5 +1,6 @@
 package dev.switchyard.simulator.check;
 
+import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.timeline.Epoch;
@@ -9,6 +10,7 @@ import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.check.Expected.Series;
 import dev.switchyard.simulator.check.Expected.Sum;
+import dev.switchyard.simulator.node.ComputedPart;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -42,6 +44,7 @@ final class OneBuildBills {
     private final IdentityHashMap<Command, Sent> unanswered = new IdentityHashMap<>();
     private final List<Waiver> waivers = new ArrayList<>();
     private final Map<Usage, Long> sealedWhenLoggedS = new HashMap<>();
+    private final Map<Long, List<ComputedPart>> partsByAttempt = new HashMap<>();
 
     OneBuildBills(Books books, AcceptedEvents events, Decisions decisions, LedgerState ledger) {
         this.books = books;
@@ -56,6 +59,10 @@ final class OneBuildBills {
 
     void logged(Usage backfill) {
         sealedWhenLoggedS.put(backfill, ledger.reads().sealedThroughS());
+    }
+
+    void offering(AdjustmentSlice slice, List<ComputedPart> parts) {
+        partsByAttempt.put(slice.attempt(), parts);
     }
 
     void sent(Command command) {
@@ -107,10 +114,10 @@ final class OneBuildBills {
     /**
      * Checks what one step made of one tenant's events, in a window that nobody has tried to restate.
      *
-     * @param builds by version, those that the step says it ran
+     * @param slice the step's last
      * @param isFirst whether the tenant has no earlier backfill there
      */
-    void billed(Window window, List<Usage> usage, Map<String, String> builds, boolean isFirst, Map<Series, Sum> made) {
+    void billed(Window window, List<Usage> usage, AdjustmentSlice slice, boolean isFirst, Map<Series, Sum> made) {
         String owner = ownerOf(window, usage.get(0));
         GuardTerms guard = guardOf(window, owner);
         GuardTerms planned = decisions.epochOf(window).guard();
@@ -121,12 +128,12 @@ final class OneBuildBills {
         if (!deployed.contains(owner) || mayBeUnguarded) {
             return; // It may have been computed before that command, or after.
         }
-        Map<Series, Sum> own = rowsOf(owner, builds, usage);
+        Map<Series, Sum> own = rowsOf(owner, owner, slice, usage);
         Outcomes right = guard == null
                 ? Outcomes.exactly(own)
                 : guarded(
                         new Allowed(guard),
-                        rowsOf(guard.base(), builds, usage),
+                        rowsOf(guard.base(), owner, slice, usage),
                         own,
                         isFirst ? totals(window, usage) : null);
         // A level that a patch took away stays with an earlier build.
@@ -167,10 +174,11 @@ final class OneBuildBills {
         return fixed ? books.sealedRows(window) : null;
     }
 
-    private Map<Series, Sum> rowsOf(String version, Map<String, String> builds, List<Usage> usage) {
-        Violation.unless(builds.containsKey(version), "%s was not asked about %s", version, usage);
-        return Expected.rowsOf(
-                usage, decisions.builds.jobsOf(version, builds.get(version)).get(0));
+    private Map<Series, Sum> rowsOf(String version, String owner, AdjustmentSlice slice, List<Usage> usage) {
+        StepBuilds step = new StepBuilds(
+                partsByAttempt.getOrDefault(slice.attempt(), List.of()),
+                slice.basis().builds());
+        return Expected.rowsOf(usage, step.jobOf(version, owner));
     }
 
     private String ownerOf(Window window, Usage event) {

@@ -30,6 +30,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.simulator.node.ComputedPart;
 import dev.switchyard.simulator.node.LedgerReplica;
 import dev.switchyard.simulator.node.MemorySealedStore;
 import dev.switchyard.simulator.world.World;
@@ -326,6 +327,10 @@ public final class Referee {
                 certain.neverCounted(run.get(i), verdicts.loggedAtS());
             }
         }
+    }
+
+    public void offering(AdjustmentSlice slice, List<ComputedPart> parts) {
+        oneBuild.offering(slice, parts);
     }
 
     public void sent(Command command) {

@@ -40,6 +40,7 @@ final class BackfillHost implements Backfiller.Host {
     private final PartitionState state;
     private final PartitionLeader leader;
     private final Backfiller backfiller;
+    private final List<ComputedPart> parts = new ArrayList<>();
     private BackfillCursor recorded = BackfillCursor.START;
     private boolean over;
 
@@ -101,6 +102,7 @@ final class BackfillHost implements Backfiller.Host {
 
     @Override
     public void read(long index, Consumer<Bytes> entry, Runnable failed) {
+        parts.clear(); // Each step reads all its entries before it computes.
         node.machine.after(world.hopMs(), () -> {
             if (index > source.trimmedIndex()) {
                 entry.accept(source.log.get(index));
@@ -117,9 +119,12 @@ final class BackfillHost implements Backfiller.Host {
                     ? node.build(run.version())
                     : node.config().keptBuilds().get(run.head().build());
             List<Commit> chunks = build == null ? null : rowsOf(run, build);
-            if (chunks == null) {
+            if (build == null || chunks == null) {
                 failed.accept(OptionalInt.empty());
             } else {
+                if (run.head() == null) {
+                    parts.add(new ComputedPart(run.version(), run.task().lane(), build));
+                }
                 rows.accept(chunks);
             }
         });
@@ -167,6 +172,7 @@ final class BackfillHost implements Backfiller.Host {
 
     @Override
     public void offer(AdjustmentSlice slice, Consumer<BackfillStanding> answer, Runnable failed) {
+        node.cluster.offering.accept(slice, List.copyOf(parts));
         node.cluster.askLedger(
                 node.machine,
                 GroupId.LEDGER,

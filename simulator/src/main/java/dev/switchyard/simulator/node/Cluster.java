@@ -1,5 +1,6 @@
 package dev.switchyard.simulator.node;
 
+import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.cluster.Births;
@@ -44,16 +45,26 @@ public final class Cluster {
     public final List<List<PartitionReplica>> partitions = new ArrayList<>();
     public final List<ModelLog<?>> logs = new ArrayList<>();
 
+    final BiConsumer<AdjustmentSlice, List<ComputedPart>> offering;
+
     private final BiConsumer<GroupId, Bytes> observer;
     private final ControlState decided;
     private final Map<GroupId, List<? extends Replica<?>>> groups = new HashMap<>();
     private final Map<Machine, Node> byMachine = new HashMap<>();
 
-    /** The observer sees each entry of each group as it is committed. */
-    public Cluster(World world, Charter charter, BiConsumer<GroupId, Bytes> observer) {
+    /**
+     * @param observer sees each entry of each group as it is committed
+     * @param offering sees each slice of a step of backfills as it is sent, with what computed that step
+     */
+    public Cluster(
+            World world,
+            Charter charter,
+            BiConsumer<GroupId, Bytes> observer,
+            BiConsumer<AdjustmentSlice, List<ComputedPart>> offering) {
         this.world = world;
         this.charter = charter;
         this.observer = observer;
+        this.offering = offering;
         decided = ControlState.founding(charter);
         nodes = charter.founders().stream()
                 .map(member -> new Node(this, member))
