@@ -13,10 +13,10 @@ Take a row of 10,000 under `--tolerance 10`, and 100 backfills that the base bil
 | Store both sides, and restate the row when its verdict turns | 10,050 | 20,000 | A backfill would take back adjustments that are invoiced. |
 | **Store what the row has used** | 10,050 | About 18,000 | Chosen. |
 
-**How.** A row that passes alone uses nothing. One that passes only as a part of its total adds its difference to the bucket's `Leeway`, in the same ledger entry as its
+**How.** Every sum that differs, and any distinct row that passes only as a part of its total, adds its difference to the bucket's `Leeway`, in the same ledger entry as its
 adjustments. The record counts its steps, so a step that was judged before another log's is not taken, and is judged again. The first row that does not pass rolls the ramp back.
 
-**What is left.** Once a row's backfills together differ by more than the tolerance, which of them the base bills depends on their order. The row stays within the tolerance of what it
+**What is left.** The account [lacks what the window's own events used](bugs/BN-backfill-gets-tolerance-twice.md). Once a row's backfills together differ by more than the tolerance, which of them the base bills depends on their order. The row stays within the tolerance of what it
 would be had the base billed them all. A window that is still open is measured by what it has so far. A largest, smallest or latest amount keeps no account, and neither a backup nor a mend carries one.
 
 **A wrong guess.** The second option looked like the whole fix, and is what the manual said.

@@ -108,6 +108,25 @@ class GuardedBackfillsTest {
                 .isEqualByComparingTo("2028");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBackfillThatPassesAloneUsesItsRowsShareToo(boolean bounded) {
+        Map<String, String> job = Map.of("scale", "1.09", "surcharge_on", "dear");
+        Window window = bounded ? guardedWindow(job, 0, "calls=0%..10%") : guardedWindow(job, 10);
+        bills.done(new Command.Rollback());
+        bills.seal(window);
+        bills.backfill(IntStream.range(0, 20)
+                .mapToObj(i -> bills.event("acme", "e", window.startS(), 5))
+                .toArray(Usage[]::new));
+        assertThat(bills.invoice("acme", window)).isEqualByComparingTo("109");
+
+        bills.backfill(bills.event("acme", "dear", window.startS(), 1));
+
+        assertThat(bills.invoice("acme", window))
+                .as("the base bills the last, since 120.09 is not within a tenth of 101")
+                .isEqualByComparingTo("110");
+    }
+
     @Test
     @ExpectedToFail(
             value = "the ledger does not keep how much of a tolerance the window's own events have used",

@@ -26,6 +26,7 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.ClusterVersion;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
@@ -305,13 +306,20 @@ public final class BackfillStep {
         Map<Window, Bytes> undecided = new TreeMap<>();
         billings.stream()
                 .filter(billing -> billing.guard != null)
-                .forEach(billing ->
-                        undecided.put(billing.window, guardedRows(billing).undecided()));
+                .forEach(billing -> undecided.put(billing.window, undecided(guardedRows(billing))));
         undecided.values().removeIf(Bytes::isEmpty);
         return undecided;
     }
 
-    /** @param soFar for each window that has {@link #undecided} rows */
+    /** With those that pass alone, whose account it must read to add to it. */
+    private Bytes undecided(GuardedRows both) {
+        return new Encoder()
+                .putRaw(both.undecided())
+                .putRaw(grantsLeeway ? both.used(both.alone()) : Bytes.EMPTY)
+                .bytes();
+    }
+
+    /** @param soFar for each window that has {@link #undecided()} rows */
     AdjustmentList finish(Map<Window, WindowSoFar> soFar) {
         List<AdjustmentBlock> result = new ArrayList<>();
         for (Billing billing : billings) {
@@ -350,7 +358,9 @@ public final class BackfillStep {
             finding = Json.encode(new Breach(guard.number(), newestEpoch, whole.found()));
         }
         GuardedRows.Verdict verdict = grantsLeeway ? whole : both.alone();
-        leeway.addAll(both.leewayUsed(verdict, soFar.leeway()));
+        if (grantsLeeway) {
+            leeway.addAll(both.leewayUsed(verdict, soFar.leeway()));
+        }
         Bytes billed = both.billed(verdict).encode();
         List<AdjustmentBlock> made = new ArrayList<>(AdjustmentBlock.backfilled(
                 billing.window, guard.base(), RowReader.rowsWhere(verdict.ofBase(), billed)));

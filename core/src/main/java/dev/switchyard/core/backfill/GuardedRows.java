@@ -8,6 +8,7 @@ import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
+import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
@@ -92,13 +93,24 @@ public final class GuardedRows {
         return billed;
     }
 
-    /** What the rows use that pass only as a part of their totals. */
+    /** What the base would add to the owner's rows that pass by a share. A sum uses its share though it passes alone. */
+    Bytes used(Verdict verdict) {
+        GuardTerms guard = Objects.requireNonNull(epoch.guard());
+        if (!guard.allowsShares()) {
+            return Bytes.EMPTY;
+        }
+        Predicate<RowReader> passed = alone.ofBase
+                .or(row ->
+                        row.aggregate() == Aggregate.SUM && !guard.expectDiff().contains(row.meter()))
+                .and(verdict.ofBase.negate())
+                .and(row -> RowDifference.subtracts(row.mergesAs()));
+        return RowDifference.between(only(passed, own), only(passed, base));
+    }
+
+    /** @param before of every bucket that has {@link #used} rows */
     List<Leeway> leewayUsed(Verdict verdict, List<Leeway> before) {
-        Predicate<RowReader> passed =
-                alone.ofBase.and(verdict.ofBase.negate()).and(row -> RowDifference.subtracts(row.mergesAs()));
         Map<Integer, Encoder> used = new TreeMap<>();
-        for (RowReader row = new RowReader(RowDifference.between(only(passed, own), only(passed, base)));
-                row.next(); ) {
+        for (RowReader row = new RowReader(used(verdict)); row.next(); ) {
             row.copyTo(used.computeIfAbsent(row.bucket(), first -> new Encoder()));
         }
         Map<Integer, Long> steps = before.stream().collect(Collectors.toMap(Leeway::bucket, Leeway::steps));
