@@ -13,7 +13,7 @@ A script that reads an invoice after an ordinary restore now needs `confirm-rest
 | `sink-fixes` | PostgreSQL | 4 | 2 |
 | `billing-fixes` | Backfills, guards, `restate` | 5 | 2 |
 | `level-fixes` | Levels and caught jobs | 6 | 4 |
-| `time-fixes` | Clocks and identities | @TIME@ |
+| `time-fixes` | Clocks and identities | None: it was only read | |
 | `edge-fixes` | Kafka, the late list, certificates, snapshots, reads | 0, but nearly all of it was only read | |
 
 **What this showed.** Over half of what testers found in the fixes was made by the fixes. The two worst came from giving a number where the cluster had only half the data: a [late start without its stop](bugs/BN-late-start-outlives-its-stop.md), and a [tolerance without what had used it](bugs/BN-backfill-gets-tolerance-twice.md).
@@ -40,6 +40,7 @@ The [README](../README.md#known-issues) has the main ones, and each has its file
 - Windows seal with the old build while a base's patch is refused. A `rollback` or `pause` without `revision` can land late.
 - `restate --abandon --tenant` ends a restatement of all tenants, which then exits 3.
 - `declare-current` on an old copy of a disk loses events unmarked. So do entries that the ledger itself gives up.
+- Before `upgrade finalize`, a backup's restore holds no invoice: 7 for 107.
 - `restore --remember` leaves no mark on the span in which a resend counts twice. After a planned move, the first version bills backfills into old windows.
 - After a restore from a file, invoices with waiting backfills are incomplete for good. A period can lack a recompute in parts that had sealed.
 - An archive with thousands of different level definitions cannot be restored. One whose oldest history is deleted is only warned of.
