@@ -190,9 +190,10 @@ public final class RestoreCommand extends ClusterCommand {
         warnOfUnfinished(backup);
         BackupCommand.silence(backup.start()).ifPresent(out::note);
         if (!nothingLost) {
-            out.note("Backfills and restatements that the old cluster made after " + backup.takenAt()
-                    + " are not in the file. Nothing here can tell whether there were any, or whether an event is resent with a new time."
-                    + " So invoices count as incomplete until `switchyard confirm-restore`, unless this cluster still awaits `upgrade finalize`.");
+            out.note(
+                    "Backfills and restatements that the old cluster made after " + backup.takenAt()
+                            + " are not in the file. Nothing here can tell whether there were any, or whether an event is resent with a new time."
+                            + " So invoices count as incomplete until `switchyard confirm-restore`, unless this cluster still awaits `upgrade finalize`.");
         }
         backup.start().waiting().stream()
                 .limit(3)
