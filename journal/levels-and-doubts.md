@@ -24,8 +24,7 @@ The build before the patch does not record the level's events. So a late start m
 | Date the definition back | It revives keys that an earlier owner had ended, and changes sealed spans. |
 | Recompute at every such patch | Exact, but it also reprices what the operator did not ask to. `patch --recompute` does that. |
 | Let every earlier change hold, backfills too | A missed start from last week, whose stop the old build took, would bill for ever. |
-| Let one from within the lateness hold, and name the key | Tried. One whose stop the old build took billed for ever, with a clean `export`. |
-| **The same, and refuse its invoices if the old build made rows then** | Chosen. `restate` gives the exact number. |
+| **Let one from within the lateness hold, and name the key** | Chosen. |
 
 ## How far a doubt reaches
 

@@ -1,4 +1,4 @@
-# A late start outlives a stop that came before the patch (open in PostgreSQL)
+# A late start outlives a stop that came before the patch (open)
 
 **Found by** a tester of the fix for [a late start](B60-late-start-after-patch.md), a model. That fix's author had foreseen it.
 
@@ -6,11 +6,9 @@
 
 **Cause.** The build before the patch records no stop, and a late start now holds.
 
-**Fix.** The ledger tells a read whether an earlier build made rows in the windows before the patch. If so, a late start there is in doubt until its key's next event, and checkpoints keep that.
-`usage` and `export` refuse a span in which it bills, and name the key and `restate`, which gives the exact number. See [the options](../levels-and-doubts.md#a-start-from-before-the-patch).
+**Fix.** None yet. See [the options](../levels-and-doubts.md#a-start-from-before-the-patch).
 
-**Cost.** In a busy cluster every such late start needs a restatement, also one that had no stop. A new optional field in the ledger's answer, only for patches at cluster version 2.
+**Test.** `UnsureLevelsTest.aLateStartBillsNothingAfterAStopThatCameBeforeThePatch`, which is expected to fail.
 
-**Still open.** Only a fold finds the doubt, so `/v1/invoice-standing` lacks it, and the PostgreSQL sink copies the level unmarked. If the old build made no row for any tenant in those windows, the key is only named.
-
-**Test.** `UnsureLevelsTest.aLateStartWhoseStopTheOldBuildMayHaveTakenIsRefusedUntilRestated`, and `LevelFoldTest` for checkpoints.
+**Tried, and taken back.** Commit 8300feda made `usage` and `export` refuse until a restatement, wherever the old build had made any row before the patch. In a busy cluster that is every late start, with a stop or not.
+`chaos` adds its level by a patch under late traffic, and its reads then got 410 for good. Its checker also reported wrong levels. In the one case that was traced, the product's was right: the checker had no read of a window, and so no owner's scale. The next try should compute the new level's rows from the log.

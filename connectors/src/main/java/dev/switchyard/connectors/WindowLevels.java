@@ -36,23 +36,23 @@ public final class WindowLevels implements AutoCloseable {
     private WindowLevels() {}
 
     /**
+     * It takes those that are in doubt too, so its caller must mark or refuse them.
+     *
      * @param tenants null for all
-     * @param doubtedToo whether to take those that are in doubt, which are otherwise refused
      */
     public static WindowLevels fetch(
             ClusterApi api,
             WindowRun run,
             @Nullable Collection<String> tenants,
             Corrected corrected,
-            boolean unsealedToo,
-            boolean doubtedToo) {
+            boolean unsealedToo) {
         WindowLevels levels = new WindowLevels();
         try {
             for (long first = 0; first < run.count(); first += WINDOWS_A_REQUEST) {
                 String path = ClusterApi.path(run.window(first)) + "/levels?windows="
                         + Math.min(WINDOWS_A_REQUEST, run.count() - first) + "&through=" + corrected.position()
                         + "&restatements=" + corrected.restatements() + "&unsealed=" + unsealedToo
-                        + "&incomplete=" + doubtedToo + "&";
+                        + "&incomplete=true&";
                 for (String rows : selections(tenants)) {
                     Path reply = Files.createTempFile("switchyard-levels", "");
                     levels.replies.add(reply);

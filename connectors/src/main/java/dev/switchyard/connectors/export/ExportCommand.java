@@ -7,7 +7,6 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
 import dev.switchyard.cli.Text;
-import dev.switchyard.client.api.ApiException;
 import dev.switchyard.connectors.ClusterFacts;
 import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.protocol.Window;
@@ -162,12 +161,8 @@ public final class ExportCommand implements Subcommand {
                 ? new PeriodExport(reads, tiles, tenant, standing, chosenFormat())
                 : new WindowExport(reads, span, tenant, standing, chosenFormat());
         return writer -> {
-            Export.Summary summary;
-            try {
-                summary = export.writeTo(writer);
-            } catch (ApiException e) {
-                throw Reads.explained(e);
-            }
+            Export.Summary summary = export.writeTo(writer);
+
             return new Export.Summary(
                     summary.windows(),
                     summary.rows(),

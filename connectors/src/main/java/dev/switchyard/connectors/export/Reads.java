@@ -98,13 +98,6 @@ record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplet
         return new WindowState(part.status(), part.version(), part.sealed(), part.asOf());
     }
 
-    /** A refusal of what may be incomplete is put in the command's words. */
-    static RuntimeException explained(ApiException e) {
-        return e.status() == HttpURLConnection.HTTP_GONE
-                ? Failure.refused(String.valueOf(e.getMessage()).replace("incomplete=true", "--allow-incomplete"))
-                : e;
-    }
-
     /** Throws what the task threw. */
     static <T> T result(CompletableFuture<T> task) {
         try {
@@ -166,8 +159,11 @@ record Reads(ClusterApi api, @Nullable String onlyTenant, boolean allowIncomplet
         try {
             windows = call.apply(part);
         } catch (ApiException e) {
+            if (e.status() == HttpURLConnection.HTTP_GONE) {
+                throw Failure.refused(String.valueOf(e.getMessage()).replace("incomplete=true", "--allow-incomplete"));
+            }
             if (e.status() != HttpURLConnection.HTTP_BAD_REQUEST || part.windows() == 1) {
-                throw explained(e);
+                throw e;
             }
             return 0;
         }

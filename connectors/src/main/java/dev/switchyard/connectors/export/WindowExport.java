@@ -69,12 +69,7 @@ final class WindowExport implements Export {
     private void writeLevels(Writer out, Corrected corrected) {
         for (Span part : span.parts(WindowLevels.WINDOWS_A_REQUEST)) {
             try (WindowLevels levels = WindowLevels.fetch(
-                    reads.api(),
-                    part.run(),
-                    tenant == null ? null : List.of(tenant),
-                    corrected,
-                    true,
-                    reads.allowIncomplete())) {
+                    reads.api(), part.run(), tenant == null ? null : List.of(tenant), corrected, true)) {
                 levels.forEach((start, line) ->
                         write(out, Objects.requireNonNull(windowParts.get(start)), format.levelPart(line)));
             }

@@ -186,7 +186,7 @@ final class LevelCopier implements AutoCloseable {
 
     private Replacement fetch(long fromS, long toS, @Nullable Set<String> tenants) {
         WindowRun kept = new WindowRun(sizeS, Math.min(toS, Math.max(fromS, earliestS())), toS);
-        return new Replacement(fromS, kept, tenants, WindowLevels.fetch(api, kept, tenants, wanted, false, true));
+        return new Replacement(fromS, kept, tenants, WindowLevels.fetch(api, kept, tenants, wanted, false));
     }
 
     /** The first step of the transaction that shows the correction, while that has no lock. */

@@ -32,7 +32,6 @@ import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
-import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -208,10 +207,7 @@ public final class LedgerReads {
     public Supplier<Optional<LevelQuery.Answer>> levelsLater(LevelQuery query) {
         Optional<LevelHistory> levels = Optional.ofNullable(levels());
         AdjustmentView adjustments = adjustments();
-        Map<LevelMeters, Long> unseenUntilS = levels.map(
-                        history -> history.unseenUntilS(query, window -> Optional.ofNullable(book.header(window))))
-                .orElse(Map.of());
-        return () -> levels.map(history -> history.answer(query, adjustments, archive::firstWithRowsS, unseenUntilS));
+        return () -> levels.map(history -> history.answer(query, adjustments, archive::firstWithRowsS));
     }
 
     private boolean hasLevels() {

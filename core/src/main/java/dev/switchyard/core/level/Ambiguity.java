@@ -16,21 +16,9 @@ enum Ambiguity {
         this.words = words;
     }
 
-    /** It gives no time, since a checkpoint keeps none. */
-    static String describeDoubt(String tenant, Step level) {
-        return keyOf(tenant, level)
-                + "was set just before a patch defined that level, and the build before may have taken its stop. Run"
-                + " `switchyard restate` on the largest windows from that event to the patch. Otherwise only spans after"
-                + " the key's next event are sure";
-    }
-
-    private static String keyOf(String tenant, Step step) {
-        return "the key '%s' of the level %s of the tenant '%s' "
-                .formatted(LevelFold.text(step.key()), LevelFold.text(step.meter()), tenant);
-    }
-
     String describe(String tenant, Step winner) {
-        return keyOf(tenant, winner)
+        return "the key '%s' of the level %s of the tenant '%s' "
+                        .formatted(LevelFold.text(winner.key()), LevelFold.text(winner.meter()), tenant)
                 + words.formatted(
                         Instant.ofEpochSecond(0, winner.timeNanos()),
                         Objects.requireNonNull(winner.amount()).toPlainString());

@@ -77,8 +77,7 @@ final class KeyWalk {
                 } else if (!stops && undefined.get(size).awaitsPatch(winner)) {
                     unsure = new Unsure(Ambiguity.BEFORE_PATCH, winner);
                 }
-                Step level = undefined.get(size).mayHideChangeOf(winner) ? winner.inDoubt() : winner;
-                set(size, stops ? null : level, Math.max(timeNanos, checkpointNanos));
+                set(size, stops ? null : winner, Math.max(timeNanos, checkpointNanos));
             }
         }
     }

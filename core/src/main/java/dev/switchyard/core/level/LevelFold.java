@@ -35,9 +35,6 @@ public final class LevelFold {
          * @param beforeOpening whether a later checkpoint would have hidden those events
          */
         void ambiguous(Supplier<String> words, boolean beforeOpening);
-
-        /** Hears, with the way on, of a key that bills in the adjusted totals though it may have stopped. No checkpoint hides one. */
-        void doubted(Supplier<String> words);
     }
 
     /** Takes the levels that hold at the span's {@linkplain LevelSpan#openingS opening} or closing, for a checkpoint. */
@@ -75,16 +72,10 @@ public final class LevelFold {
             walk = new KeyWalk(
                     span,
                     totals,
-                    (level, startNanos, endNanos) -> {
-                        byDimensions
-                                .computeIfAbsent(
-                                        Step.view(level.dimensions()),
-                                        first -> new Integral(fromNanos, cellNanos, cells))
-                                .add(Objects.requireNonNull(level.amount()), startNanos, endNanos);
-                        if (isAdjusted && level.doubted()) {
-                            receiver.doubted(() -> Ambiguity.describeDoubt(text(tenant), level));
-                        }
-                    },
+                    (level, startNanos, endNanos) -> byDimensions
+                            .computeIfAbsent(
+                                    Step.view(level.dimensions()), first -> new Integral(fromNanos, cellNanos, cells))
+                            .add(Objects.requireNonNull(level.amount()), startNanos, endNanos),
                     (why, winner) -> {
                         if (isAdjusted) {
                             receiver.ambiguous(

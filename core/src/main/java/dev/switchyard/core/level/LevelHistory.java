@@ -5,7 +5,6 @@ import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.Selection;
-import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.revision.Cells;
 import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.revision.Unfinished;
@@ -28,7 +27,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -88,14 +86,13 @@ public final class LevelHistory {
     public List<String> lackedBy(String build, Cells cells) {
         Map<String, Cells> defined = new TreeMap<>();
         for (WindowRun run : cells.runs()) {
-            speakersOf(LevelQuery.Part.of(run), Selection.of(null), sinceS(), Map.of())
-                    .forEach(speaker -> {
-                        Cells own = speaker.cells().intersection(cells);
-                        if (speaker.restates()) {
-                            defined.replaceAll((meter, before) -> before.minus(own));
-                        }
-                        speaker.meters().forEach(meter -> defined.merge(meter, own, Cells::union));
-                    });
+            speakersOf(LevelQuery.Part.of(run), Selection.of(null), sinceS()).forEach(speaker -> {
+                Cells own = speaker.cells().intersection(cells);
+                if (speaker.restates()) {
+                    defined.replaceAll((meter, before) -> before.minus(own));
+                }
+                speaker.meters().forEach(meter -> defined.merge(meter, own, Cells::union));
+            });
         }
         defined.values().removeIf(where -> !where.any());
         levelsOf(build, history.newest()).forEach(defined::remove);
@@ -188,21 +185,17 @@ public final class LevelHistory {
         return outdatedFromS;
     }
 
-    /** By patch that added a level, its {@link Speaker#unseenUntilS}. Only final windows have headers. */
-    public Map<LevelMeters, Long> unseenUntilS(LevelQuery query, Function<Window, Optional<WindowHeader>> headers) {
-        Map<LevelMeters, Long> untilS = new HashMap<>();
-        owners.forEach(era -> untilS.putAll(era.unseenUntilS(query.fromS(), query.toS(), headers)));
-        return untilS;
-    }
-
     public LevelQuery.Answer answer(
-            LevelQuery query,
-            AdjustmentView adjustments,
-            ToLongFunction<Window> firstWithRowsS,
-            Map<LevelMeters, Long> unseenUntilS) {
+            LevelQuery query, AdjustmentView adjustments, ToLongFunction<Window> firstWithRowsS) {
         long sinceS = sinceS();
-        long fromS = query.fromS();
-        long toS = query.toS();
+        long fromS = query.parts().stream()
+                .mapToLong(part -> part.windows().fromS())
+                .min()
+                .orElseThrow();
+        long toS = query.parts().stream()
+                .mapToLong(part -> part.windows().toS())
+                .max()
+                .orElseThrow();
         Era own = history.newest();
         // A control leader of release 0.5 never says that the first job has no levels.
         if (own.routing().awaitsFirstLevels()
@@ -225,7 +218,7 @@ public final class LevelHistory {
                 .flatMap(part -> partlyKept(part.windows(), sinceS))
                 .toList();
         List<Speaker> speakers = query.parts().stream()
-                .flatMap(part -> speakersOf(part, query.rows(), sinceS, unseenUntilS))
+                .flatMap(part -> speakersOf(part, query.rows(), sinceS))
                 .toList();
         return new LevelQuery.Answer(
                 sinceS,
@@ -283,10 +276,9 @@ public final class LevelHistory {
                         window.endS(), Window.containing(window.sizeS(), turnS).startS() - window.sizeS());
     }
 
-    private Stream<Speaker> speakersOf(
-            LevelQuery.Part part, Selection rows, long sinceS, Map<LevelMeters, Long> unseenUntilS) {
+    private Stream<Speaker> speakersOf(LevelQuery.Part part, Selection rows, long sinceS) {
         Stream<Speaker> beforePatches =
-                owners.stream().flatMap(era -> era.beforePatches(part, LevelQuery.bucketsOf(rows), unseenUntilS));
+                owners.stream().flatMap(era -> era.beforePatches(part, LevelQuery.bucketsOf(rows)));
         return Stream.of(ownersOf(part, rows, sinceS).stream(), restatersOf(part, rows), beforePatches)
                 .flatMap(some -> some);
     }

@@ -57,14 +57,6 @@ public record LevelQuery(Selection rows, List<Part> parts, Corrected wanted, Map
         }
     }
 
-    long fromS() {
-        return parts.stream().mapToLong(part -> part.windows().fromS()).min().orElseThrow();
-    }
-
-    long toS() {
-        return parts.stream().mapToLong(part -> part.windows().toS()).max().orElseThrow();
-    }
-
     public static BucketSet bucketsOf(Selection rows) {
         String tenant = rows.tenant();
         BucketSet wanted = Objects.requireNonNullElse(rows.buckets(), BucketSet.ALL);

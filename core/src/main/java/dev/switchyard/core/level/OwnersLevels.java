@@ -1,6 +1,5 @@
 package dev.switchyard.core.level;
 
-import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.DefinedLevels;
 import dev.switchyard.core.timeline.Epoch;
@@ -8,19 +7,14 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
-import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** One cluster's {@link DefinedLevels}, and the times at which they can change. */
@@ -49,7 +43,7 @@ final class OwnersLevels {
     }
 
     /** The time before each patch that gave an owner new levels, for the buckets that it had throughout. */
-    Stream<Speaker> beforePatches(LevelQuery.Part part, BucketSet wanted, Map<LevelMeters, Long> unseenUntilS) {
+    Stream<Speaker> beforePatches(LevelQuery.Part part, BucketSet wanted) {
         WindowRun run = part.windows();
         Stream.Builder<Speaker> found = Stream.builder();
         defined.changes().stream().filter(this::addsLevels).forEach(epoch -> {
@@ -66,51 +60,10 @@ final class OwnersLevels {
                         firstS,
                         Window.containing(run.sizeS(), owners.effectiveFromS() - 1)
                                 .endS());
-                found.add(new Speaker(
-                        part.asSizeS(),
-                        fromS,
-                        untilS,
-                        owned,
-                        null,
-                        List.of(),
-                        false,
-                        awaited,
-                        unseenUntilS.get(build)));
+                found.add(new Speaker(part.asSizeS(), fromS, untilS, owned, null, List.of(), false, awaited));
             }
         });
         return found.build().filter(before -> before.fromS() < run.toS() && run.fromS() <= before.untilS());
-    }
-
-    /** For each such patch that concerns the span: the end of the last window, among its late events', with rows of an earlier build. */
-    Map<LevelMeters, Long> unseenUntilS(long fromS, long toS, Function<Window, Optional<WindowHeader>> headers) {
-        Map<LevelMeters, Long> untilS = new HashMap<>();
-        defined.changes().stream()
-                .filter(this::addsLevels)
-                .map(epoch -> Objects.requireNonNull(epoch.levels()))
-                .filter(build -> earliestLateS(build) < toS && fromS <= build.fromS())
-                .forEach(build -> finalHeaders(settings.windowsS(), earliestLateS(build), build.fromS() + 1, headers)
-                        .filter(header -> header.builds().getOrDefault(build.version(), List.of()).stream()
-                                .anyMatch(id -> Build.isOlder(id, build.build())))
-                        .forEach(header -> untilS.merge(build, header.window().endS(), Math::max)));
-        return untilS;
-    }
-
-    /** Of the largest final windows that overlap the span. */
-    private static Stream<WindowHeader> finalHeaders(
-            List<Long> sizesS, long fromS, long toS, Function<Window, Optional<WindowHeader>> headers) {
-        if (sizesS.isEmpty()) {
-            return Stream.empty();
-        }
-        long sizeS = sizesS.get(sizesS.size() - 1);
-        List<Long> smallerS = sizesS.subList(0, sizesS.size() - 1);
-        return Stream.iterate(
-                        Window.containing(sizeS, fromS),
-                        window -> window.startS() < toS,
-                        window -> new Window(sizeS, window.endS()))
-                .flatMap(window -> headers.apply(window)
-                        .map(Stream::of)
-                        .orElseGet(() -> finalHeaders(
-                                smallerS, Math.max(fromS, window.startS()), Math.min(toS, window.endS()), headers)));
     }
 
     /** After a patch by release 0.5, spans have sealed without its late starts, and so must stay. */

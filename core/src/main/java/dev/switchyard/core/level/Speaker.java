@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
  * @param tenant null for all in the buckets
  * @param restates whether it speaks only in the adjusted totals
  * @param awaited null, unless all it says is that a patch defines these levels as it ends. That build gets its late events.
- * @param unseenUntilS null, unless the build before that patch made rows then. It may have taken stops with earlier times.
  */
 public record Speaker(
         long sizeS,
@@ -22,8 +21,7 @@ public record Speaker(
         @Nullable String tenant,
         List<String> meters,
         boolean restates,
-        @Nullable List<String> awaited,
-        @Nullable Long unseenUntilS) {
+        @Nullable List<String> awaited) {
     public Speaker(
             long sizeS,
             long fromS,
@@ -32,7 +30,7 @@ public record Speaker(
             @Nullable String tenant,
             List<String> meters,
             boolean restates) {
-        this(sizeS, fromS, untilS, buckets, tenant, meters, restates, null, null);
+        this(sizeS, fromS, untilS, buckets, tenant, meters, restates, null);
     }
 
     /** Those for which it speaks at least in part. */
@@ -42,6 +40,6 @@ public record Speaker(
     }
 
     Speaker until(long laterS) {
-        return new Speaker(sizeS, fromS, laterS, buckets, tenant, meters, restates, awaited, unseenUntilS);
+        return new Speaker(sizeS, fromS, laterS, buckets, tenant, meters, restates, awaited);
     }
 }

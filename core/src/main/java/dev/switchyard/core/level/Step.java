@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param size its window's place among the cluster's sizes
  * @param replaces whether it is a restatement's, which takes the place of the same row's earlier amounts
  * @param ofSeveral whether it is a stop whose row has merged several events, of which it keeps only the smallest amount
- * @param doubted whether a build that lacked the level may have taken its key's next event
  * @param amount null where a restatement has removed the row
  */
 record Step(
@@ -33,7 +32,6 @@ record Step(
         Totals totals,
         boolean replaces,
         boolean ofSeveral,
-        boolean doubted,
         long expiresAtNanos,
         Bytes dimensions,
         @Nullable BigDecimal amount) {
@@ -53,7 +51,6 @@ record Step(
     private static final List<Totals> TOTALS = List.of(Totals.values());
     private static final int REPLACES = 1;
     private static final int OF_SEVERAL = 2;
-    private static final int DOUBTED = 4;
 
     static Step of(RowReader row, LevelChange change, int size, Totals totals) {
         long lastingNanos = change.expiresS() * EventFormat.NANOS_PER_SECOND;
@@ -68,7 +65,6 @@ record Step(
                 row.count() > 1
                         && !row.sum().isAbsent()
                         && row.sum().toBigDecimal().signum() == 0,
-                false,
                 expires ? change.timeNanos() + lastingNanos : Long.MAX_VALUE,
                 change.dimensions(),
                 row.sum().isAbsent() ? null : row.sum().toBigDecimal());
@@ -76,13 +72,7 @@ record Step(
 
     /** For a checkpoint, just before which it is made again. */
     Step carriedTo(long checkpointNanos, Totals in) {
-        return new Step(
-                meter, key, checkpointNanos - 1, size, in, false, false, doubted, expiresAtNanos, dimensions, amount);
-    }
-
-    Step inDoubt() {
-        return new Step(
-                meter, key, timeNanos, size, totals, replaces, ofSeveral, true, expiresAtNanos, dimensions, amount);
+        return new Step(meter, key, checkpointNanos - 1, size, in, false, false, expiresAtNanos, dimensions, amount);
     }
 
     /** Two with the same one, and the same key, time and size, are of one stored row. */
@@ -112,7 +102,7 @@ record Step(
         // The last byte is small, so that it passes for a plain sum's name.
         name.putByte(size)
                 .putByte(TOTALS.indexOf(totals))
-                .putByte((replaces ? REPLACES : 0) | (ofSeveral ? OF_SEVERAL : 0) | (doubted ? DOUBTED : 0));
+                .putByte((replaces ? REPLACES : 0) | (ofSeveral ? OF_SEVERAL : 0));
         new Amount()
                 .setAbsent()
                 .write(out.putBytes(tenant).putBytes(name.bytes()).putVarint(1));
@@ -139,7 +129,6 @@ record Step(
                 totals,
                 (flags & REPLACES) != 0,
                 (flags & OF_SEVERAL) != 0,
-                (flags & DOUBTED) != 0,
                 lastingNanos == 0 ? Long.MAX_VALUE : timeNanos + lastingNanos,
                 dimensions,
                 amount.isAbsent() ? null : amount.toBigDecimal());

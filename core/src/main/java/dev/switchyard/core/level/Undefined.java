@@ -53,15 +53,6 @@ final class Undefined {
         return definedAtNanos(level) > level.timeNanos();
     }
 
-    /** Whether the build before that patch may have taken a later event of its key. */
-    boolean mayHideChangeOf(Step level) {
-        return awaitsPatch(level)
-                && beforePatches.stream()
-                        .anyMatch(before -> before.unseenUntilS() != null
-                                && LevelSpan.nanos(before.fromS()) <= level.timeNanos()
-                                && level.timeNanos() < LevelSpan.nanos(before.unseenUntilS()));
-    }
-
     private long definedAtNanos(Step level) {
         long setNanos = level.timeNanos();
         for (Speaker before : beforePatches) {

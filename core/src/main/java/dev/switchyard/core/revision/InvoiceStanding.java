@@ -67,10 +67,4 @@ public record InvoiceStanding(
             return Cells.of(runs, Tenants.named(tenant));
         }
     }
-
-    /** With a doubt that only a fold of the levels can find. */
-    public InvoiceStanding doubting(String levels) {
-        List<String> all = Stream.concat(flaws.stream(), Stream.of(levels)).toList();
-        return new InvoiceStanding(position, sealed, awaited, all, lacksCorrectionsAfter, restatements, levels);
-    }
 }

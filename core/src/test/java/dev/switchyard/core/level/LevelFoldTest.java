@@ -36,7 +36,6 @@ class LevelFoldTest {
 
     private final List<Change> changes = new ArrayList<>();
     private final List<Speaker> speakers = new ArrayList<>();
-    private final List<String> doubted = new ArrayList<>();
     private final List<String> ambiguous = new ArrayList<>();
     private long checkpointS = -1000;
     private Bytes checkpoint = Bytes.EMPTY;
@@ -149,14 +148,13 @@ class LevelFoldTest {
     @Test
     void aLateStartWaitsForThePatchThatDefinesItButNoOlderLevelDoes() {
         speak(200, 450);
-        SIZES_S.forEach(sizeS -> speakers.add(
-                new Speaker(sizeS, 150, 450, BucketSet.ALL, null, List.of(), false, List.of("vcpus"), 300L)));
+        SIZES_S.forEach(sizeS ->
+                speakers.add(new Speaker(sizeS, 150, 450, BucketSet.ALL, null, List.of(), false, List.of("vcpus"))));
         set("older", 160, "us", "1", NEVER);
         set("late", 290, "eu", "2", NEVER);
 
         for (long fromS = 200; fromS < 600; fromS += 100) {
             assertThat(bill(fromS + 90, fromS + 100)).isEqualTo(Map.of("eu", "20"));
-            assertThat(doubted).isNotEmpty().allMatch(words -> words.contains("'late'"));
             startFromCarried();
         }
     }
@@ -206,7 +204,6 @@ class LevelFoldTest {
         Map<Boolean, Encoder> billed = Map.of(false, new Encoder(), true, new Encoder());
         Encoder held = new Encoder();
         ambiguous.clear();
-        doubted.clear();
         LevelSpan span = new LevelSpan(WindowRun.tiles(fromS, toS, SIZES_S), SIZES_S);
         carriedToS = carryTime.applyAsLong(span);
         LevelFold.Carrier carrier = new LevelFold.Carrier() {
@@ -231,11 +228,6 @@ class LevelFoldTest {
 
                         @Override
                         public void count(String tenant, long keys) {}
-
-                        @Override
-                        public void doubted(Supplier<String> words) {
-                            doubted.add(words.get());
-                        }
 
                         @Override
                         public void ambiguous(Supplier<String> words, boolean beforeOpening) {

@@ -83,7 +83,7 @@ class LevelHistoryTest {
                 Map.of());
 
         List<Speaker> speakers = history()
-                .answer(query, new AdjustmentView(null, 0), Window::startS, Map.of())
+                .answer(query, new AdjustmentView(null, 0), Window::startS)
                 .speakers();
 
         assertThat(speakers)
@@ -138,7 +138,7 @@ class LevelHistoryTest {
                 Map.of());
 
         assertThat(new LevelHistory(new History(eras, 0, Map.of(), 0, FOUNDED_S), SETTINGS)
-                        .answer(query, new AdjustmentView(null, 0), Window::startS, Map.of())
+                        .answer(query, new AdjustmentView(null, 0), Window::startS)
                         .incomplete())
                 .containsExactly(new Window(HOUR_S, backedUpS - HOUR_S));
     }
@@ -151,7 +151,7 @@ class LevelHistoryTest {
         LevelQuery query = new LevelQuery(
                 Selection.of("acme"), List.of(LevelQuery.Part.of(WindowRun.of(read))), new Corrected(0, 0), Map.of());
         return new LevelHistory(new History(eras, 0, Map.of(), 0, FOUNDED_S), SETTINGS)
-                .answer(query, new AdjustmentView(null, 0), Window::startS, Map.of());
+                .answer(query, new AdjustmentView(null, 0), Window::startS);
     }
 
     private void patch(String build, long atS, String... meters) {

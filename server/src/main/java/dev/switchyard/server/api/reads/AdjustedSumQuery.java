@@ -70,12 +70,6 @@ record AdjustedSumQuery(
     }
 
     @Override
-    public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted, LevelNotes levels) {
-        levels.requireSure(incompleteWanted);
-        return render(windows, sorted);
-    }
-
-    @Override
     public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted) {
         for (WindowRead window : windows) {
             WindowHeader header = WindowReply.headerOf(window.rows(), incompleteWanted);

@@ -1,7 +1,6 @@
 package dev.switchyard.server.api.reads;
 
 import dev.switchyard.core.ledger.reply.WindowHeader;
-import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.ledger.WindowRead;
@@ -38,24 +37,6 @@ public final class LevelNotes {
 
     /** Not for the reply, which must not depend on the node's checkpoints. */
     private final List<String> ambiguousEarlier = new ArrayList<>();
-
-    /** Of the first key that bills though it may have stopped. */
-    private @Nullable String doubt;
-
-    void addDoubt(Supplier<String> words) {
-        doubt = Objects.requireNonNullElseGet(doubt, words);
-    }
-
-    InvoiceStanding addedTo(InvoiceStanding standing) {
-        return doubt == null || standing.levelsInDoubt() != null ? standing : standing.doubting(doubt);
-    }
-
-    /** For a reply that has no place to mark a doubt. */
-    void requireSure(boolean incompleteWanted) {
-        if (doubt != null && !incompleteWanted) {
-            throw UsageTotals.refusal(doubt);
-        }
-    }
 
     void dependOn(List<WindowRead> windows) {
         headers(windows)

@@ -33,11 +33,6 @@ record LevelResults(WantedLevels wanted, RowSorter totals, LevelNotes notes, Rea
     }
 
     @Override
-    public void doubted(Supplier<String> words) {
-        notes.addDoubt(words);
-    }
-
-    @Override
     public void ambiguous(Supplier<String> words, boolean beforeOpening) {
         if (notes.addAmbiguous(words, beforeOpening)) {
             node.ambiguousKeys().note(words.get());

@@ -113,10 +113,9 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
         Instant through = runs.isEmpty()
                 ? from
                 : Instant.ofEpochSecond(runs.get(runs.size() - 1).toS());
-        UsageTotals judged = totals.with(levels);
         UsageTotals.Overall shown = through.equals(to)
-                ? judged.withCorrections(overall, asked.incompleteWanted)
-                : judged.unsealed("partial");
+                ? totals.withCorrections(overall, asked.incompleteWanted)
+                : totals.unsealed("partial");
         Head head = new Head(
                 shown.status(),
                 shown.sealed(),
@@ -125,7 +124,7 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
                 through,
                 levels.asOf(windows),
                 totals.standing().lacksCorrectionsAfter(),
-                judged.standing().levelsInDoubt(),
+                totals.standing().levelsInDoubt(),
                 levels.ambiguous());
         return json.parts(json.object(head, totals.fields(json, new PageCursor(sorted.pages()))));
     }

@@ -53,9 +53,8 @@ record UsageQuery(WindowRun run, Selection rows, boolean incompleteWanted, Usage
 
     @Override
     public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted, LevelNotes levels) {
-        UsageTotals judged = totals.with(levels);
         UsageTotals.Overall overall =
-                judged.withCorrections(UsageTotals.Overall.of(windows, incompleteWanted), incompleteWanted);
+                totals.withCorrections(UsageTotals.Overall.of(windows, incompleteWanted), incompleteWanted);
         JsonParts json = new JsonParts();
         PageCursor groups = new PageCursor(sorted.pages());
         Source<JsonParts.Step> fields = json.array(
@@ -69,7 +68,7 @@ record UsageQuery(WindowRun run, Selection rows, boolean incompleteWanted, Usage
                 overall.status(),
                 overall.sealed(),
                 totals.standing().lacksCorrectionsAfter(),
-                judged.standing().levelsInDoubt(),
+                totals.standing().levelsInDoubt(),
                 levels.anyUnsealed() ? levels.asOf(windows) : null,
                 levels.ambiguous());
         return json.parts(json.object(head, fields));

@@ -63,16 +63,8 @@ record UsageTotals(int group, SpanAdjustments adjustments, InvoiceStanding stand
 
     static void requireFlawless(InvoiceStanding standing) {
         if (!standing.flaws().isEmpty()) {
-            throw refusal(standing.flaws().get(0));
+            throw new Problem(410, standing.flaws().get(0) + ". Add incomplete=true to read what there is");
         }
-    }
-
-    static Problem refusal(String flaw) {
-        return new Problem(410, flaw + ". Add incomplete=true to read what there is");
-    }
-
-    UsageTotals with(LevelNotes levels) {
-        return new UsageTotals(group, adjustments, levels.addedTo(standing), backfillsAwaited);
     }
 
     /** Nobody invoices from it, so a total that may be short is marked, and not refused. */

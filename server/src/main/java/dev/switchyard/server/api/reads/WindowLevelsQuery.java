@@ -47,12 +47,6 @@ record WindowLevelsQuery(WindowRun run, Selection rows, boolean unsealedWanted, 
     public void sort(int window, Bytes block, RowSorter sorter) {}
 
     @Override
-    public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted, LevelNotes levels) {
-        levels.requireSure(incompleteWanted);
-        return render(windows, sorted);
-    }
-
-    @Override
     public Source<Bytes> render(List<WindowRead> windows, RowSorter sorted) {
         for (WindowRead window : windows) {
             WindowHeader header = WindowReply.headerOf(window.rows(), incompleteWanted);
