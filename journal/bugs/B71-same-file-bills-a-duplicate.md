@@ -13,3 +13,5 @@
 **Left.** Nothing is renewed by a closed cluster, or for a time beyond `max-future`. A restore from the archive does not take renewals.
 
 **Test.** `RenewalTest`.
+
+**What two older tests showed.** Renewals can fill a node, so that new events get 429, and an identity that is resent with ever later times never expires. `LongMemoryTest` now sizes its nodes by what they hold, and tries its new event before the resends fill them. `MovedIdentitiesTest` waits for the expiry without resending.

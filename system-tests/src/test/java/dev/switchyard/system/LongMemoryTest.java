@@ -73,17 +73,21 @@ class LongMemoryTest {
     @Test
     @Order(2)
     void withNoMemoryToSpareItIsFoundOnDiskWhateverItsTimeEvenAfterEveryDiskWasReplaced() throws IOException {
+        // A duplicate with a later time renews its identity, which takes room.
+        long held = (long) CLUSTER.metric("switchyard_identities").max().orElseThrow();
         for (String node : CLUSTER.local().names()) {
             CLUSTER.local().kill(node);
             Folders.delete(CLUSTER.local().data(node));
             CLUSTER.local()
-                    .withJavaOptions(
-                            List.of("-XX:TieredStopAtLevel=1", "-Dswitchyard.mostIdentities=" + (TENANTS + 100)))
+                    .withJavaOptions(List.of("-XX:TieredStopAtLevel=1", "-Dswitchyard.mostIdentities=" + (held + 100)))
                     .start(node);
             CLUSTER.local().awaitReady();
         }
         IdentitiesOnDiskTest.awaitIndexes(CLUSTER);
 
+        SendResult never = sendOne("never");
+        assertThat(never.verdict()).isEqualTo(Verdict.TOO_LATE);
+        assertThat(never.mayHaveCounted()).isFalse();
         assertThat(resend(sent)).containsOnly("duplicate");
         assertThat(resend(CLUSTER.status().logTime())).containsOnly("duplicate");
         // As from a dead letter, whose sender has since had the event accepted with a new time.
@@ -91,9 +95,6 @@ class LongMemoryTest {
                 .containsOnly("duplicate");
         assertThat(CLUSTER.status().rememberedSince()).isBeforeOrEqualTo(sent);
         assertThat(CLUSTER.status().certainSince()).isNull();
-        SendResult never = sendOne("never");
-        assertThat(never.verdict()).isEqualTo(Verdict.TOO_LATE);
-        assertThat(never.mayHaveCounted()).isFalse();
     }
 
     @Test

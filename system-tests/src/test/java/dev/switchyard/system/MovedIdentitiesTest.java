@@ -64,7 +64,10 @@ class MovedIdentitiesTest {
             assertThat(send(last, "second")).containsOnly("duplicate");
 
             last.done("retention", "--remember", "1s");
-            TestCluster.await("they expire", () -> send(last, "first").contains("accepted"));
+            // A resend with a later time would renew them.
+            TestCluster.await(
+                    "they expire", () -> last.metric("switchyard_identities").allMatch(held -> held == 0));
+            assertThat(send(last, "first")).contains("accepted");
         }
     }
 
