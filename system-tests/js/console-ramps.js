@@ -111,7 +111,7 @@ test("a tenant's day and month are added up, and its windows are charted", async
 test("a period from a lost cluster's backup says what it may lack", () =>
   withReply("/v1/usage", (usage) => ({ ...usage, lacks_corrections_after: "2027-01-04T10:00:00Z" }), async () => {
     await lookUp("restored");
-    await sees("#period-totals", "lacks any correction");
+    await sees("#period-totals", "lacks any correction that a lost cluster made after its backup of 2027-01-04 10:00:00");
   }));
 
 test("a tenant that has gone quiet does not look like a typo", async () => {

@@ -4,7 +4,7 @@ import static dev.switchyard.server.api.RawClient.head;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.core.control.Grant;
@@ -136,15 +136,17 @@ class HttpPortTest {
         });
         List<RawClient> senders = new ArrayList<>();
         try {
-            assertThatThrownBy(() -> {
-                        while (senders.size() < 300) {
-                            RawClient sender = new RawClient(node.port);
-                            senders.add(sender);
-                            sender.get("/healthz");
-                            sender.send(head(POST, "Content-Length: " + EVENT.length()) + EVENT);
-                        }
-                    })
-                    .isInstanceOf(SocketTimeoutException.class);
+            while (senders.size() < 300) {
+                RawClient sender = new RawClient(node.port);
+                senders.add(sender);
+                if (sender.get("/healthz").status() != 200) {
+                    throw new IOException("the node is not healthy");
+                }
+                sender.send(head(POST, "Content-Length: " + EVENT.length()) + EVENT);
+            }
+            fail("every sender was taken up");
+        } catch (SocketTimeoutException leftWaiting) {
+            assertThat(senders).hasSizeGreaterThan(1);
         } finally {
             busy.complete(null);
             for (RawClient sender : senders) {
