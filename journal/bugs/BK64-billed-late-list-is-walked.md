@@ -1,13 +1,15 @@
-# Open: a listing walks over all billed late events
+# A listing walked over all billed late events
 
 **Found by** the author of [the earlier fix](L-billed-list-times-out.md), a model.
 
-**How it showed.** With millions of billed events, a listing without `allow_empty` times out.
+**How it showed.** With millions of billed events, a listing without `allow_empty` timed out.
 
-**Cause.** Billed events stay in the list's files, and one call reads on until it has an unbilled one.
+**Cause.** Billed events stayed in the list's files, and one call read on until it had an unbilled one.
 
-**Fix.** None yet, and none was tried. The lead is to drop files that are wholly billed.
+**Fix.** Each replica drops its oldest files once they are wholly billed. One unbilled event keeps all later files, so the index also marks billed events, and a listing passes over them unread.
 
-**Cost.** None.
+Files now go before a snapshot has them. A replay or such a snapshot would have counted their billed events as `dropped`, so both carry the count of the lost ones.
 
-**Test.** `RefusalsTest.aListThatIsWhollyBilledIsReadInOneStep`, which is expected to fail. It counts the steps of the walk, and does not time it.
+**Cost.** The marks are in memory. If one unbilled event keeps millions of billed ones, the first listing under a new leader still walks over them once.
+
+**Test.** `RefusalsTest.aListThatIsWhollyBilledIsReadInOneStep` and `ReplicaListsTest`.

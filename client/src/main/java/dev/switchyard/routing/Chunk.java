@@ -133,7 +133,7 @@ final class Chunk {
         }
     }
 
-    /** Gives the events their verdicts, except the unknown ones, which it returns in a chunk of their own. */
+    /** Gives the events their verdicts, except those to send again, which it returns in a chunk of their own. */
     Chunk settleKnown(byte[] codes, long loggedAtS) {
         Chunk rest = emptyPart();
         rest.inDoubt = true;
@@ -143,7 +143,7 @@ final class Chunk {
         for (Slots stretch : stretches) {
             for (int slot = stretch.slot; slot < stretch.slot + stretch.count; slot++, position++) {
                 reader.next();
-                if (codes[position] == Verdict.UNKNOWN.code()) {
+                if (codes[position] == Verdict.UNKNOWN.code() && !stretch.delivery.awaitsOperator(slot)) {
                     rest.take(stretch.delivery, slot, reader);
                 } else {
                     stretch.delivery.record(slot, 1, codes, position, loggedAtS);

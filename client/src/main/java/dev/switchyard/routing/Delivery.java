@@ -90,6 +90,11 @@ final class Delivery implements BatchResult {
         detailsBySlot.put(slot, detail);
     }
 
+    /** To send such an event again would only fill the memory that other tenants' events need. */
+    boolean awaitsOperator(int slot) {
+        return detailsBySlot != null && Verdicts.LATE_LIST_FULL.equals(detailsBySlot.get(slot));
+    }
+
     void settle(int events) {
         unsettled -= events;
         if (unsettled == 0) {

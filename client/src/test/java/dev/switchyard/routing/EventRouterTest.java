@@ -61,6 +61,20 @@ class EventRouterTest {
     }
 
     @Test
+    void aLateEventWithoutRoomIsNotSentAgain() {
+        Verdicts full = new Verdicts(
+                Verdicts.Outcome.JUDGED, 1, new byte[] {Verdict.UNKNOWN.code()}, Map.of(0, Verdicts.LATE_LIST_FULL));
+        Verdicts accepted = new Verdicts(Verdicts.Outcome.JUDGED, 1, new byte[] {Verdict.ACCEPTED.code()});
+        AtomicBoolean first = new AtomicBoolean(true);
+        Carrier carrier =
+                (address, runs) -> List.of(CompletableFuture.completedFuture(first.getAndSet(false) ? full : accepted));
+        try (EventRouter router = router(
+                new Partitioner(1, 1, 1), group -> "a:1", carrier, RoutingPolicy.forClient(Duration.ofHours(1)))) {
+            assertThat(router.submit(EVENT, 1, Map.of()).join().problem(0)).isEqualTo(Verdicts.LATE_LIST_FULL);
+        }
+    }
+
+    @Test
     void aRoundThatThrowsAnswersUnknownAndLaterRoundsGoOn() {
         AtomicBoolean broken = new AtomicBoolean(true);
         Leaders leaders = group -> {

@@ -13,6 +13,10 @@ public record Verdicts(Outcome outcome, long loggedAtS, byte[] codes, Map<Intege
     /** Why an event is invalid, if no detail says. */
     public static final String BAD_FORMAT = "the node found that it breaks the format or a limit";
 
+    /** Why an event is unknown, where only an operator or a backfill can change that. Senders know it by these words. */
+    public static final String LATE_LIST_FULL = "it is too late, and the late list has no more room for its tenant;"
+            + " send it as a backfill, or again after `switchyard late bill`";
+
     private static final int WIDTHS = 0;
     private static final int WIDTHS_AS_OF_S = 1;
 

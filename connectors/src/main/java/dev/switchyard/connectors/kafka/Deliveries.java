@@ -7,6 +7,7 @@ import dev.switchyard.connectors.Setback;
 import dev.switchyard.connectors.Shipment;
 import dev.switchyard.connectors.Tally;
 import dev.switchyard.protocol.Verdict;
+import dev.switchyard.protocol.Verdicts;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -63,6 +64,7 @@ final class Deliveries {
                         record.headers(), (long) record.serializedKeySize() + record.serializedValueSize()))
                 .sum();
         CompletableFuture<Shipment.Receipt> done = sender.apply(shipment)
+                .thenApply(Deliveries::refusingUnlisted)
                 .thenCompose(
                         receipt -> deadLetters.send(letters(receipt, records)).thenApply(sent -> receipt));
         Line line = inFlight.computeIfAbsent(partition, first -> new Line());
@@ -140,6 +142,20 @@ final class Deliveries {
                     .join();
         }
         return delivery.done().isDone();
+    }
+
+    /** A late event that the cluster has no room to list is kept as a dead letter, so that its partition goes on. */
+    static Shipment.Receipt refusingUnlisted(Shipment.Receipt receipt) {
+        List<Setback> setbacks = receipt.setbacks().stream()
+                .map(each -> each.detail().equals(Verdicts.LATE_LIST_FULL)
+                        ? new Setback(each.index(), Verdict.TOO_LATE, each.detail(), false)
+                        : each)
+                .toList();
+        long unknown = setbacks.stream()
+                .filter(each -> each.verdict() == Verdict.UNKNOWN)
+                .count();
+        long moved = receipt.tally().unknown() - unknown;
+        return new Shipment.Receipt(receipt.tally().plus(new Tally(0, 0, 0, 0, moved, -moved)), setbacks);
     }
 
     private static List<DeadLetters.Letter> letters(

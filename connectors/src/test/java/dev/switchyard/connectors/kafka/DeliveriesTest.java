@@ -2,8 +2,11 @@ package dev.switchyard.connectors.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.connectors.Setback;
 import dev.switchyard.connectors.Shipment;
 import dev.switchyard.connectors.Tally;
+import dev.switchyard.protocol.Verdict;
+import dev.switchyard.protocol.Verdicts;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -75,6 +78,18 @@ class DeliveriesTest {
         deliveries.settle(Duration.ZERO);
         assertThat(settled).startsWith("other", "waiting 0", "waiting 1").hasSameSizeAs(receipts);
         assertThat(deliveries.isEmpty()).isTrue();
+    }
+
+    @Test
+    void aLateEventThatTheClusterCannotListIsRefusedAndAnyOtherUnknownOneIsNot() {
+        Shipment.Receipt receipt = Deliveries.refusingUnlisted(new Shipment.Receipt(
+                new Tally(0, 0, 0, 0, 0, 2),
+                List.of(
+                        new Setback(0, Verdict.UNKNOWN, Verdicts.LATE_LIST_FULL, false),
+                        new Setback(1, Verdict.UNKNOWN, "no leader", false))));
+
+        assertThat(receipt.setbacks()).map(Setback::reason).containsExactly("too_late", "unknown");
+        assertThat(receipt.tally()).isEqualTo(new Tally(0, 0, 0, 0, 1, 1));
     }
 
     @Test

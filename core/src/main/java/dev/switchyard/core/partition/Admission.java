@@ -173,11 +173,16 @@ final class Admission {
         }
         acceptNew(codes, logTimeS, draft);
         keepAccepted(codes, unopened);
+        Map<Integer, String> details = anyHeldBack ? explainHeldBack(codes) : parking.turnedAway();
         if (intake != Intake.LATE_LIST) {
-            refusals.addUntimely(codes, run::reread, logTimeS);
+            Map<Integer, String> unlisted =
+                    refusals.addUntimely(codes, run::reread, logTimeS, room.lateListIsFullFor());
+            if (!unlisted.isEmpty()) {
+                unlisted.putAll(details);
+                details = unlisted;
+            }
         }
-        return new Verdicts(
-                Verdicts.Outcome.JUDGED, logTimeS, codes, anyHeldBack ? explainHeldBack(codes) : parking.turnedAway());
+        return new Verdicts(Verdicts.Outcome.JUDGED, logTimeS, codes, details);
     }
 
     /** Returns the earlier keys under which it has fingerprinted the run too. */

@@ -2,9 +2,10 @@ package dev.switchyard.core.partition;
 
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /**
- * The room that all of a node's partitions share for parked events and for names. It decides who waits and how far back a worker
+ * The room that all of a node's partitions share for parked events, names and late events. It decides who waits and how far back a worker
  * starts to read, and never what a log means.
  *
  * @param limitBytes the most that may be parked, since each worker holds the events of its partitions until they are due
@@ -13,6 +14,7 @@ import java.util.function.LongSupplier;
  * @param dictionaryBytes how much text of names one replica may hold, before its log numbers them anew
  * @param onFull takes a tenant that has been made to wait
  * @param onTooManyNames takes a tenant that waits because of its long names
+ * @param lateListIsFullFor takes the tenant of an event that is too late
  */
 public record ParkingRoom(
         long limitBytes,
@@ -20,12 +22,19 @@ public record ParkingRoom(
         LongSupplier keptBytes,
         LongSupplier dictionaryBytes,
         Consumer<String> onFull,
-        Consumer<String> onTooManyNames) {
+        Consumer<String> onTooManyNames,
+        Predicate<String> lateListIsFullFor) {
     public static final ParkingRoom UNLIMITED = keeping(Long.MAX_VALUE);
 
     /** In which no early event waits. */
     public static ParkingRoom keeping(long keptBytes) {
         return new ParkingRoom(
-                Long.MAX_VALUE, () -> 0, () -> keptBytes, () -> Long.MAX_VALUE, tenant -> {}, tenant -> {});
+                Long.MAX_VALUE,
+                () -> 0,
+                () -> keptBytes,
+                () -> Long.MAX_VALUE,
+                tenant -> {},
+                tenant -> {},
+                tenant -> false);
     }
 }

@@ -2,11 +2,16 @@ package dev.switchyard.core.refusal;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Verdict;
+import dev.switchyard.protocol.Verdicts;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /** Gathers what a leader's next batch appends to the lists. */
 public final class BatchRefusals {
@@ -22,6 +27,7 @@ public final class BatchRefusals {
         final RefusalList list;
         Encoder records = new Encoder();
         int count;
+        long skipped;
 
         Judged(RefusalList list) {
             this.list = list;
@@ -33,26 +39,43 @@ public final class BatchRefusals {
         }
 
         void moveTo(List<RefusalRun> runs) {
-            if (count > 0) {
+            if (count + skipped > 0) {
                 Bytes all = records.bytes();
-                runs.add(new RefusalRun(list, count, 0, false, all));
+                runs.add(new RefusalRun(list, count, skipped, false, all));
                 records.truncate(0);
                 count = 0;
+                skipped = 0;
             }
         }
     }
 
-    /** Takes those events of a judged run that are too late or too early. */
-    public void addUntimely(byte[] codes, IntFunction<EventReader> events, long logTimeS) {
+    /**
+     * Takes those events of a judged run that are too late or too early. A late one that has no room, and could still be billed, is
+     * not refused: its code becomes unknown, so its sender keeps it.
+     *
+     * @return the details of those, by index
+     */
+    public Map<Integer, String> addUntimely(
+            byte[] codes, IntFunction<EventReader> events, long logTimeS, Predicate<String> isFullFor) {
         byte tooLate = Verdict.TOO_LATE.code();
         byte tooEarly = Verdict.TOO_EARLY.code();
+        Map<Integer, String> unlisted = new HashMap<>();
         for (int i = 0; i < codes.length; i++) {
             if (codes[i] == tooLate || codes[i] == Verdict.MAY_HAVE_COUNTED) {
-                late.add(logTimeS, codes[i], events.apply(i));
+                EventReader event = events.apply(i);
+                if (!isFullFor.test(event.tenant())) {
+                    late.add(logTimeS, codes[i], event);
+                } else if (codes[i] != tooLate || EventFormat.isClamped(event.timeNanos())) {
+                    late.skipped++;
+                } else {
+                    codes[i] = Verdict.UNKNOWN.code();
+                    unlisted.put(i, Verdicts.LATE_LIST_FULL);
+                }
             } else if (codes[i] == tooEarly) {
                 early.add(logTimeS, codes[i], events.apply(i));
             }
         }
+        return unlisted;
     }
 
     public void add(RefusalRun run) {

@@ -70,10 +70,13 @@ public record Refusal(long atS, byte code, String detail, boolean asText, Bytes 
     }
 
     private boolean canBeBilled(long forgottenS) {
+        return code != Verdict.MAY_HAVE_COUNTED && hasBillableTime(forgottenS);
+    }
+
+    /** Of a late event. Its flag may say otherwise, if its leader did not yet know what was forgotten. */
+    public boolean hasBillableTime(long forgottenS) {
         EventReader late = decoded();
-        return code != Verdict.MAY_HAVE_COUNTED
-                && !EventFormat.isClamped(late.timeNanos())
-                && late.timeS() > forgottenS;
+        return !EventFormat.isClamped(late.timeNanos()) && late.timeS() > forgottenS;
     }
 
     public Verdict verdict() {

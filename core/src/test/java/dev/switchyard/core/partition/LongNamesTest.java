@@ -33,7 +33,7 @@ class LongNamesTest {
             0,
             KEY,
             new AdmissionTest.Remembered(),
-            new ParkingRoom(Long.MAX_VALUE, () -> 0, () -> 0, () -> 0, tenant -> {}, madeToWait::add),
+            new ParkingRoom(Long.MAX_VALUE, () -> 0, () -> 0, () -> 0, tenant -> {}, madeToWait::add, tenant -> false),
             EarlierKeys.NONE);
     private long logTimeS = NOW_S;
     private int ids;

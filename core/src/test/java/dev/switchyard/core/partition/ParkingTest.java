@@ -41,7 +41,13 @@ class ParkingTest {
 
     private final Set<String> madeToWait = new HashSet<>();
     private final ParkingRoom room = new ParkingRoom(
-            LIMIT_BYTES, this::parkedBytes, () -> KEPT_BYTES, () -> DICTIONARY_BYTES, madeToWait::add, madeToWait::add);
+            LIMIT_BYTES,
+            this::parkedBytes,
+            () -> KEPT_BYTES,
+            () -> DICTIONARY_BYTES,
+            madeToWait::add,
+            madeToWait::add,
+            tenant -> false);
     private final List<Bytes> log = new ArrayList<>();
     private final PartitionState state = stateFrom(Checkpoint.START);
     private final PartitionLeader leader = state.lead(0, (entry, onDoubt) -> log.add(entry), 0);

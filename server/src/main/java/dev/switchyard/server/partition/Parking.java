@@ -3,6 +3,7 @@ package dev.switchyard.server.partition;
 import dev.switchyard.core.block.LongNames;
 import dev.switchyard.core.partition.ParkingRoom;
 import dev.switchyard.core.rows.RowFloods;
+import dev.switchyard.server.ingest.refused.ListRoom;
 import dev.switchyard.server.runtime.MemoryAccount;
 import dev.switchyard.server.runtime.MemoryBudget;
 import java.util.Collection;
@@ -23,7 +24,7 @@ final class Parking {
     private Parking() {}
 
     /** @param replicas a live view */
-    static ParkingRoom room(MemoryBudget memory, Collection<PartitionMachine> replicas) {
+    static ParkingRoom room(MemoryBudget memory, Collection<PartitionMachine> replicas, ListRoom lists) {
         MemoryAccount account = memory.account(MemoryBudget.Use.PARKED_EVENTS);
         MemoryAccount rows = memory.account(MemoryBudget.Use.LIVE_ROWS);
         account.watch(() ->
@@ -39,6 +40,7 @@ final class Parking {
                                 + " unknown. Its senders' clocks may be ahead."),
                 tenant -> rows.reachedLimit(
                         "Tenant " + tenant + " is past " + LongNames.LIMIT + " or " + RowFloods.LIMIT
-                                + ", so its events get unknown. Its senders may put an id in the meter or in a dimension."));
+                                + ", so its events get unknown. Its senders may put an id in the meter or in a dimension."),
+                lists::isFullFor);
     }
 }

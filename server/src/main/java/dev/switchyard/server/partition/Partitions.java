@@ -28,6 +28,7 @@ import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.control.NewLogs;
 import dev.switchyard.server.ingest.refused.LedLists;
+import dev.switchyard.server.ingest.refused.ListRoom;
 import dev.switchyard.server.ingest.refused.ReplicaLists;
 import dev.switchyard.server.ledger.CommitSender;
 import dev.switchyard.server.ledger.RemoteLedger;
@@ -46,6 +47,7 @@ import dev.switchyard.transport.GroupCaller;
 import dev.switchyard.transport.RpcException;
 import java.nio.file.Path;
 import java.time.Clock;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,7 +63,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** The partition replicas on one node, and the threads that they share. */
 public final class Partitions implements PartitionIngress, LedLists, AutoCloseable {
@@ -124,6 +125,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
 
     private CompletableFuture<Void> dropping = CompletableFuture.completedFuture(null);
 
+    private final ListRoom listRoom;
     private final Path folder;
     private final StrainGauge gauge;
     private final Inheritance inheritance;
@@ -136,6 +138,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
     /** One thread, so that the logs' own syncs never queue behind many. */
     private final ExecutorService syncer = Pools.start("syncer", 1, Thread.NORM_PRIORITY);
 
+    private final ExecutorService dropper = Pools.start("list-room", 1, Thread.NORM_PRIORITY);
     private final Map<Integer, PartitionMachine> machines = new ConcurrentHashMap<>();
     private final AtomicInteger opened = new AtomicInteger();
     private final AtomicLong heldBytes = new AtomicLong();
@@ -157,6 +160,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
             MemoryBudget memory) {
         this.folder = folder;
         this.gauge = gauge;
+        listRoom = new ListRoom(ROOM_OF_EACH_LIST_BYTES, failures);
 
         Charter charter = config.charter();
         IdentityKey key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
@@ -185,7 +189,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
                 leading,
                 warmUp,
                 workerWarmUp,
-                Parking.room(memory, machines.values()),
+                Parking.room(memory, machines.values(), listRoom),
                 gauge.judging());
         loops = IntStream.range(0, LOOPS).mapToObj(i -> new Loop("partitions")).toList();
     }
@@ -308,12 +312,17 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
     }
 
     public void dropOldRefusals() {
-        List<ReplicaLists> lists = machines.values().stream()
-                .flatMap(machine -> Stream.ofNullable(machine.heldLists()))
-                .toList();
-        if (dropping.isDone() && ReplicaLists.exceed(lists, ROOM_OF_EACH_LIST_BYTES)) {
-            dropping = CompletableFuture.runAsync(() -> ReplicaLists.fit(lists, ROOM_OF_EACH_LIST_BYTES));
+        if (!dropping.isDone()) {
+            return;
         }
+        Map<ReplicaLists, Long> forgottenS = new HashMap<>();
+        for (PartitionMachine machine : machines.values()) {
+            ReplicaLists lists = machine.heldLists();
+            if (lists != null) {
+                forgottenS.put(lists, machine.identities().forgottenThroughS());
+            }
+        }
+        dropping = CompletableFuture.runAsync(() -> listRoom.fit(forgottenS), dropper);
     }
 
     /** Whether it has no room for new identities. */
@@ -440,6 +449,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
         readers.shutdownNow();
         background.shutdownNow();
         syncer.shutdownNow();
+        dropper.shutdownNow();
         shared.longMemory.close();
     }
 }

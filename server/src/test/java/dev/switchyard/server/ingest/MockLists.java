@@ -59,7 +59,7 @@ final class MockLists implements LedLists {
     void note(int log, Verdict verdict, EventReader event) {
         if (verdict != Verdict.ACCEPTED) {
             BatchRefusals batch = new BatchRefusals();
-            batch.addUntimely(new byte[] {verdict.code()}, only -> event, MockNodes.LOG_TIME_S);
+            batch.addUntimely(new byte[] {verdict.code()}, only -> event, MockNodes.LOG_TIME_S, tenant -> false);
             batch.take().forEach(run -> append(log, run).join());
         }
     }

@@ -11,7 +11,9 @@ import dev.switchyard.client.UsageEvent;
 import dev.switchyard.client.api.LateEvents;
 import dev.switchyard.client.api.RefusedEvents;
 import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.core.refusal.RefusalList;
+import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
@@ -28,6 +30,7 @@ import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ingest.refused.RefusalRoutes;
 import dev.switchyard.storage.Folders;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -42,7 +45,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RefusalsTest extends IngestFixture {
     private static final String CUT_EMOJI = "key\uD83D";
@@ -191,8 +193,17 @@ class RefusalsTest extends IngestFixture {
     }
 
     @Test
-    void aReaderThatAllowsEmptyPagesWalksOverBilledEventsInSeveralCalls() throws InterruptedException {
-        billManyLateEvents();
+    void aReaderThatAllowsEmptyPagesWalksOverBilledEventsInSeveralCalls() {
+        // So many at once that the list does not mark them as billed before a page meets them.
+        for (int run = 0; run < 30; run++) {
+            List<Refusal> settlements = IntStream.range(run * 5_000, (run + 1) * 5_000)
+                    .mapToObj(id -> Refusal.settled(
+                            1, ByteBuffer.allocate(33).putInt(17, id << 9).array()))
+                    .toList();
+            cluster.lists
+                    .append(0, RefusalRun.of(RefusalList.LATE, settlements, 0, false))
+                    .join();
+        }
 
         LateEvents step =
                 first.ingest.refusals().listing().late(null, null, 10, true).join();
@@ -209,15 +220,8 @@ class RefusalsTest extends IngestFixture {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "billed events stay in the list, and a listing walks over them all",
-            withExceptions = AssertionError.class)
     void aListThatIsWhollyBilledIsReadInOneStep() throws InterruptedException {
-        try {
-            billManyLateEvents();
-        } catch (AssertionError e) {
-            throw new IllegalStateException("the set-up failed", e);
-        }
+        billManyLateEvents();
 
         LateEvents step =
                 first.ingest.refusals().listing().late(null, null, 10, true).join();

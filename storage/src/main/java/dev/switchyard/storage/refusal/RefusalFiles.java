@@ -161,6 +161,11 @@ public final class RefusalFiles implements AutoCloseable {
         return files.isEmpty() ? end : files.getFirst().start();
     }
 
+    /** Whether it has a file to drop. */
+    public synchronized boolean hasSeveral() {
+        return files.size() > 1;
+    }
+
     /** How much it holds up to there, without settlements. */
     public synchronized long refusalBytes(ListEnd through) {
         ListFile first = files.peekFirst();
@@ -174,11 +179,12 @@ public final class RefusalFiles implements AutoCloseable {
         if (at.bytes() > end) {
             throw new IllegalStateException(folder + " ends at " + end + ", and its log goes on at " + at);
         }
+        ListFile ifFirst = firstAt(at);
         if (at.bytes() < end) {
             cutTo(at.bytes());
         }
         if (files.isEmpty() || end - files.getLast().start() >= FILE_BYTES) {
-            files.add(ListFile.at(list, at));
+            files.add(files.isEmpty() ? ifFirst : ListFile.at(list, at));
         }
         // Opened each time, since a node may have hundreds of logs, and this costs little beside an entry.
         try (FileChannel out = FileChannel.open(files.getLast().in(folder), CREATE, WRITE)) {
@@ -189,6 +195,12 @@ public final class RefusalFiles implements AutoCloseable {
             }
         }
         end += records.length();
+    }
+
+    /** The oldest file of a list that had nothing before that place. It has lost no more than this one has. */
+    private synchronized ListFile firstAt(ListEnd place) {
+        long lost = files.isEmpty() ? place.count() : files.getFirst().countBefore();
+        return ListFile.at(list, place).withCountBefore(Math.min(lost, place.count()));
     }
 
     private void cutTo(long position) throws IOException {
@@ -216,7 +228,7 @@ public final class RefusalFiles implements AutoCloseable {
         synchronized (keeping) {
             long next;
             synchronized (this) {
-                if (closed || files.size() < 2) {
+                if (closed || !hasSeveral()) {
                     return false;
                 }
                 Files.delete(files.removeFirst().in(folder));
@@ -246,7 +258,7 @@ public final class RefusalFiles implements AutoCloseable {
                 Files.createLink(file.in(snapshot), source);
             }
             if (held.isEmpty() && then.bytes() > 0) {
-                Files.createFile(ListFile.at(list, then).in(snapshot));
+                Files.createFile(firstAt(then).in(snapshot));
             }
             requireWhole(snapshot, list, then);
             checkedThrough = then.bytes();
@@ -271,7 +283,8 @@ public final class RefusalFiles implements AutoCloseable {
     /** The list up to there, which stays readable whatever is dropped meanwhile. */
     public RefusalReader read(ListEnd through) throws IOException {
         synchronized (keeping) {
-            return new RefusalReader(folder, filesBefore(through), through);
+            return new RefusalReader(
+                    folder, filesBefore(through), through, firstAt(through).countBefore());
         }
     }
 

@@ -24,10 +24,9 @@ public final class RefusalReader implements AutoCloseable {
     private final long end;
     private final long dropped;
 
-    RefusalReader(Path folder, List<ListFile> files, ListEnd through) throws IOException {
+    RefusalReader(Path folder, List<ListFile> files, ListEnd through, long lost) throws IOException {
         end = through.bytes();
-        dropped = through.skipped()
-                + (files.isEmpty() ? through.count() : files.get(0).countBefore());
+        dropped = through.skipped() + lost;
         try {
             for (ListFile file : files) {
                 byStart.put(file.start(), FileChannel.open(file.in(folder)));

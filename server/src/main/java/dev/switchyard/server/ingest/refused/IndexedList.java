@@ -12,9 +12,39 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.stream.LongStream;
 
 /** One log's list as its readers see it: by key, each identity once. */
 record IndexedList(RefusalReader records, RefusalIndex index, RefusalKeys keys, long forgottenS) {
+    /** Marking costs a read of each billed event, so after a longer gap it is left to the pages that meet them. */
+    private static final long MOST_MARKED_BYTES = 4 << 20;
+
+    void catchUp() throws IOException {
+        long from = Math.max(index.end(), records.start());
+        index.catchUp(records, keys);
+        while (from < records.end() && records.end() - from <= MOST_MARKED_BYTES) {
+            Bytes added = records.recordsFrom(from);
+            from += added.length();
+            LongStream.Builder ranks = LongStream.builder();
+            for (Decoder in = new Decoder(added); in.hasMore(); ) {
+                Refusal refusal = Refusal.read(in);
+                if (refusal.isSettled()) {
+                    ranks.add(RefusalKeys.rank(keys.of(refusal)));
+                }
+            }
+            for (long rank : ranks.build().distinct().toArray()) {
+                markIfBilled(rank, withRank(rank));
+            }
+        }
+    }
+
+    /** A question can be about an earlier place in the log than the index has reached, and then misses some of a rank's records. */
+    private void markIfBilled(long rank, Map<byte[], Standing> all) {
+        if (records.end() == index.end() && all.values().stream().allMatch(each -> each.refusal.isSettled())) {
+            index.markBilled(rank);
+        }
+    }
+
     RefusalPage page(RefusalQuery query) throws IOException {
         byte[] prefix = keys.prefix(query.tenant());
         byte[] after = query.after();
@@ -25,7 +55,9 @@ record IndexedList(RefusalReader records, RefusalIndex index, RefusalKeys keys, 
         int listed = 0;
         long bytes = 0;
         for (long rank = index.rankFrom(first); rank <= last; rank = index.rankFrom(rank + 1)) {
-            for (Map.Entry<byte[], Standing> found : withRank(rank).entrySet()) {
+            Map<byte[], Standing> all = withRank(rank);
+            markIfBilled(rank, all);
+            for (Map.Entry<byte[], Standing> found : all.entrySet()) {
                 byte[] key = found.getKey();
                 if (after != null && RefusalKeys.ORDER.compare(key, after) <= 0) {
                     continue;
@@ -57,21 +89,15 @@ record IndexedList(RefusalReader records, RefusalIndex index, RefusalKeys keys, 
         return selected;
     }
 
-    long unsettledInOldestFile() throws IOException {
-        long count = 0;
-        Bytes oldest = records.start() < records.end() ? records.recordsFrom(records.start()) : Bytes.EMPTY;
-        for (Decoder in = new Decoder(oldest); in.hasMore(); ) {
-            Refusal refusal = Refusal.read(in);
-            count += refusal.isSettled() || (!index.isEmpty() && isSettled(keys.of(refusal))) ? 0 : 1;
-        }
-        return count;
-    }
-
     /** It stops at the first settlement, since an identity can have very many. */
-    private boolean isSettled(byte[] key) throws IOException {
+    boolean isBilled(Refusal late) throws IOException {
+        byte[] key = keys.of(late);
         for (long position : index.positionsOf(RefusalKeys.rank(key))) {
             Refusal found = position >= records.start() && position < records.end() ? records.at(position) : null;
-            if (found != null && found.isSettled() && Arrays.equals(keys.of(found), key)) {
+            if (found != null
+                    && found.isSettled()
+                    && found.supersedes(late, forgottenS)
+                    && Arrays.equals(keys.of(found), key)) {
                 return true;
             }
         }

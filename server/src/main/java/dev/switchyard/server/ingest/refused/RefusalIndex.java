@@ -7,6 +7,7 @@ import dev.switchyard.storage.refusal.RefusalReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -32,8 +33,11 @@ final class RefusalIndex {
         this.included = included;
     }
 
-    /** @param entries ascending: a rank, and then the record's offset from the start */
-    private record Stretch(long start, long end, long[] entries) {
+    /**
+     * @param entries ascending: a rank, and then the record's offset from the start
+     * @param billed the entries that a listing need not read
+     */
+    private record Stretch(long start, long end, long[] entries, BitSet billed) {
         int firstFrom(long rank) {
             int found = Arrays.binarySearch(entries, rank << OFFSET_BITS);
             return found < 0 ? -found - 1 : found;
@@ -50,13 +54,17 @@ final class RefusalIndex {
         Stretch with(Stretch next) {
             long shift = next.start - start;
             long[] all = new long[entries.length + next.entries.length];
+            BitSet allBilled = new BitSet();
             for (int own = 0, other = 0; own + other < all.length; ) {
                 boolean ownFirst = other == next.entries.length
                         || (own < entries.length && entries[own] < next.entries[other] + shift);
                 int at = own + other;
+                if (ownFirst ? billed.get(own) : next.billed.get(other)) {
+                    allBilled.set(at);
+                }
                 all[at] = ownFirst ? entries[own++] : next.entries[other++] + shift;
             }
-            return new Stretch(start, next.end, all);
+            return new Stretch(start, next.end, all, allBilled);
         }
     }
 
@@ -84,19 +92,28 @@ final class RefusalIndex {
             }
         }
         return new Stretch(
-                start, start + records.length(), entries.build().sorted().toArray());
+                start, start + records.length(), entries.build().sorted().toArray(), new BitSet());
     }
 
-    boolean isEmpty() {
-        return rankFrom(0) == NO_RANK;
+    long end() {
+        return end;
     }
 
-    /** The least rank from that one on that any record has, or {@link #NO_RANK}. */
+    /** Holds for the records that have the rank now. A later one makes it show again. */
+    void markBilled(long rank) {
+        for (Stretch stretch : stretches) {
+            for (int at = stretch.firstFrom(rank); stretch.rankAt(at) == rank; at++) {
+                stretch.billed.set(at);
+            }
+        }
+    }
+
+    /** The least rank from that one on that is not known to be wholly billed, or {@link #NO_RANK}. */
     long rankFrom(long least) {
         long found = NO_RANK;
         if (least < 1L << RefusalKeys.RANK_BITS) {
             for (Stretch stretch : stretches) {
-                found = Math.min(found, stretch.rankAt(stretch.firstFrom(least)));
+                found = Math.min(found, stretch.rankAt(stretch.billed.nextClearBit(stretch.firstFrom(least))));
             }
         }
         return found;

@@ -12,6 +12,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Verdict;
+import dev.switchyard.server.runtime.LastingFailures;
 import dev.switchyard.storage.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,11 +20,13 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReplicaListsTest {
     private static final byte BILLABLE = Verdict.TOO_LATE.code();
@@ -33,6 +36,9 @@ class ReplicaListsTest {
     Path root;
 
     private final List<Exception> damage = new ArrayList<>();
+    private long nowMs;
+    private final LastingFailures failures = new LastingFailures(() -> nowMs);
+    private final ListRoom room = new ListRoom(20_000_000, failures);
 
     private final class Log {
         final Path folder = Files.createTempDirectory(root, "log");
@@ -51,6 +57,11 @@ class ReplicaListsTest {
             for (int i = 0; i < count; i++) {
                 append(adopted, late("t", "id-" + ends.late().count(), 1, BILLABLE, LARGE));
             }
+        }
+
+        void bill(Predicate<Refusal> which) throws IOException {
+            RefusalKeys keys = new RefusalKeys();
+            all(null, 1000).stream().filter(which).forEach(late -> append(false, Refusal.settled(2, keys.of(late))));
         }
 
         RefusalPage page(@Nullable String tenant, byte @Nullable [] after, int limit) throws IOException {
@@ -113,15 +124,64 @@ class ReplicaListsTest {
     }
 
     @Test
-    void aFullNodeDropsFromItsLargestListAndCountsEachEventButKeepsWhatItAdopted() throws IOException {
-        Log flooded = new Log();
-        Log quiet = new Log();
-        Log upgraded = new Log();
-        flooded.appendLarge(300, false);
-        quiet.appendLarge(50, false);
-        upgraded.appendLarge(300, true);
+    void aFullListKeepsEveryUnbilledEventAndTakesNoMoreOfTheTenantThatFilledIt() throws IOException {
+        Log log = new Log();
+        log.appendLarge(300, false);
 
-        ReplicaLists.fit(List.of(flooded.lists, quiet.lists, upgraded.lists), 20_000_000);
+        fit(Long.MIN_VALUE, log);
+
+        assertThat(log.all(null, 1000)).hasSize(300);
+        assertThat(log.page(null, null, 1).dropped()).isZero();
+        assertThat(room.isFullFor("t")).isTrue();
+        assertThat(IntStream.range(0, 50_000)).noneMatch(other -> room.isFullFor("tenant-" + other));
+        fit(Long.MIN_VALUE, log);
+        nowMs += 60_000;
+        fit(Long.MIN_VALUE, log);
+        assertThat(failures.report()).singleElement().asString().contains("late bill", "as has t");
+
+        log.bill(late -> true);
+        fit(Long.MIN_VALUE, log);
+
+        assertThat(room.isFullFor("t")).isFalse();
+        assertThat(log.page(null, null, 1).dropped()).isZero();
+        assertThat(failures.report()).isEmpty();
+    }
+
+    @Test
+    void aTenantGetsItsShareBackWhileAnotherKeepsTheListFull() throws IOException {
+        Log billed = new Log();
+        Log other = new Log();
+        billed.appendLarge(210, false);
+        for (int id = 0; id < 210; id++) {
+            other.append(false, late("other", "id-" + id, 1, BILLABLE, LARGE));
+        }
+        fit(Long.MIN_VALUE, billed, other);
+        assertThat(room.isFullFor("t")).isTrue();
+
+        billed.bill(late -> true);
+        fit(Long.MIN_VALUE, billed, other);
+
+        assertThat(room.isFullFor("t")).isFalse();
+        assertThat(room.isFullFor("other")).isTrue();
+    }
+
+    @Test
+    void eventsTooOldForABackfillGoOnlyToMakeRoomAndEachIsCounted() throws IOException {
+        Log flooded = new Log();
+        Log upgraded = new Log();
+        flooded.appendLarge(150, false);
+        upgraded.appendLarge(300, true);
+        fit(0, flooded, upgraded);
+        assertThat(flooded.all(null, 1000)).hasSize(150);
+
+        flooded.appendLarge(150, false);
+        fit(Long.MAX_VALUE, flooded, upgraded);
+        assertThat(flooded.all(null, 1000))
+                .as("while it is not known what is forgotten")
+                .hasSize(300);
+        Log quiet = new Log();
+        quiet.appendLarge(50, false);
+        fit(0, flooded, quiet, upgraded);
 
         int kept = flooded.all(null, 1000).size();
         assertThat(kept).isBetween(100, 150);
@@ -131,53 +191,66 @@ class ReplicaListsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a full list drops its oldest events, billed or not", withExceptions = AssertionError.class)
-    void aFullListKeepsEveryUnbilledEventThatItTook() throws IOException {
+    void settlementsTakeNoRoom() throws IOException {
         Log log = new Log();
-        log.appendLarge(300, false);
-
-        ReplicaLists.fit(List.of(log.lists), 20_000_000);
-
-        assertThat(log.all(null, 1000).size()).isEqualTo(300);
-    }
-
-    @Test
-    void billingAFullListDropsNothingAndGivesItNoRoomForGood() throws IOException {
-        Log log = new Log();
-        log.appendLarge(100, false);
-        long roomBytes = log.ends.late().bytes();
+        log.appendLarge(199, false);
         Refusal settlement =
                 Refusal.settled(2, log.page(null, null, 1).entries().get(0).key());
         log.append(false, Collections.nCopies(10_000, settlement).toArray(Refusal[]::new));
 
-        ReplicaLists.fit(List.of(log.lists), roomBytes);
-        assertThat(log.all(null, 1000).stream().filter(Refusal::isLate).count()).isEqualTo(99);
+        fit(0, log);
 
-        for (int more = 0; more < 200; more++) {
-            log.appendLarge(1, false);
-            ReplicaLists.fit(List.of(log.lists), roomBytes);
-            assertThat(log.ends.late().count() - log.page(null, null, 1).dropped())
-                    .isBetween(50L, 100L);
+        assertThat(log.all(null, 1000).stream().filter(Refusal::isLate).count()).isEqualTo(198);
+        assertThat(room.isFullFor("t")).isFalse();
+    }
+
+    @Test
+    void billedEventsAreNotCountedAsDroppedAfterAReplayOrFromASnapshot() throws IOException {
+        Log log = new Log();
+        log.appendLarge(10, false);
+        ListEnds early = log.ends;
+        log.appendLarge(90, false);
+        log.bill(late -> true);
+        fit(Long.MIN_VALUE, log);
+        assertThat(log.lists.kept(LATE).files.start())
+                .isGreaterThan(early.late().bytes());
+        assertThat(log.page(null, null, 1).dropped()).isZero();
+        Path snapshot = Files.createTempDirectory(root, "snapshot");
+        log.lists.writeTo(snapshot, early);
+        log.lists.close();
+
+        for (Path folder : List.of(log.folder, root.resolve("new"))) {
+            try (ReplicaLists again = new ReplicaLists(folder, snapshot, early, damage::add)) {
+                RefusalRun run = RefusalRun.of(LATE, List.of(late("t", "id-10", 1, BILLABLE, LARGE)), 0, false);
+                again.append(early.late(), run);
+                long dropped = again.ask(
+                        LATE,
+                        early.after(run),
+                        Long.MIN_VALUE,
+                        list -> list.records().dropped());
+                assertThat(dropped).isZero();
+            }
         }
     }
 
     @Test
-    void eventsThatWereBilledAreNotCountedAsDropped() throws IOException {
+    void oneUnbilledEventKeepsItsFileAndAListingReadsNoneOfTheBilled() throws IOException {
         Log log = new Log();
         log.appendLarge(100, false);
-        RefusalKeys keys = new RefusalKeys();
-        log.all(null, 1000).forEach(late -> log.append(false, Refusal.settled(2, keys.of(late))));
-        assertThat(log.all(null, 1000)).allMatch(Refusal::isSettled);
+        log.bill(late -> !late.decoded().id().equals("id-0"));
+        fit(Long.MIN_VALUE, log);
 
-        ReplicaLists.fit(List.of(log.lists), 8_000_000);
+        RefusalPage page = log.page(null, null, 10);
 
-        assertThat(log.page(null, null, 1).dropped()).isZero();
+        assertThat(page.entries()).map(entry -> entry.refusal().isLate()).containsExactly(true);
+        assertThat(page.readTo()).isNull();
+        log.append(false, late("t", "id-7", 3, BILLABLE, Bytes.EMPTY));
+        assertThat(log.all(null, 10)).map(late -> late.decoded().id()).containsExactlyInAnyOrder("id-0", "id-7");
+    }
 
-        log.appendLarge(200, false);
-        ReplicaLists.fit(List.of(log.lists), 8_000_000);
-        assertThat(log.page(null, null, 1).dropped())
-                .isPositive()
-                .isEqualTo(200 - log.all(null, 1000).size());
+    private void fit(long forgottenS, Log... logs) {
+        room.fit(Stream.of(logs).collect(Collectors.toMap(log -> log.lists, log -> forgottenS)));
+        assertThat(damage).isEmpty();
     }
 
     @Test
