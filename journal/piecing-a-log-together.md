@@ -14,4 +14,4 @@ together. Two terms are joined only where one disk has them side by side, and no
 
 Nothing is cut or acknowledged, and the result is a prefix of some leader's log. So the gate and Raft's votes decide as before. A replica that is closed for lack of room can serve its files too.
 
-**What is left.** A replica that has set files aside [tries before its gate opens](bugs/BN-cut-logs-elect-before-they-are-pieced.md). If that fails, or an entry has no sound copy, only a commit mark shows the loss. That lags by a second, or by half a minute before a power cut.
+**What is left.** A replica that has set files aside [tries before its gate opens](bugs/BN-cut-logs-elect-before-they-are-pieced.md). If an entry has no sound copy, only a commit mark shows the loss. That lags by a second, or by half a minute before a power cut.

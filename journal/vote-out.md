@@ -64,4 +64,4 @@ With all rules, 60,000 seeds of the second schedule and 20,000 of the simulation
 
 Suppose that B is replaced while A is out, and the old B runs on without ever hearing of that. If C then loses its disk, and reaches only the old B, it believes it. That is two old disks at once, and neither can tell it from the case that must go on.
 
-A [full disk](bugs/N-stalls-beside-a-dead-member.md) keeps A out only if it fills in the moment between its partner's pledge and its own.
+A [full disk](bugs/BK57-entries-only-on-a-full-disk.md) keeps nobody out.

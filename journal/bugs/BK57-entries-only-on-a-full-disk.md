@@ -8,8 +8,8 @@
 
 **Fix.** The others [read them from its files](../piecing-a-log-together.md).
 
-**Still open:** a disk that fills between the two pledges of a vote-out keeps the member out until it has room.
+A disk that filled between the two pledges of a vote-out also kept the member out, since it could store no answer. Now a replica misses nobody until it has stored its refusal of the next pledge, which deleting a file puts in force.
 
 **Cost.** The group goes on after 5 s.
 
-**Test.** `VoteOutTest.anOldDiskGetsTheEntriesThatOnlyAPeerOnAFullDiskHas`, which used to assert the wait.
+**Test.** `VoteOutTest.anOldDiskGetsTheEntriesThatOnlyAPeerOnAFullDiskHas`, which used to assert the wait, and `aDiskThatFillsBetweenTheTwoPledgesKeepsNobodyOut`.

@@ -8,8 +8,10 @@
 
 **Fix.** A replica that has set files aside keeps its gate closed until an attempt with all the peers that answer finds nothing more. It need not if they are two or more, and have all caught up.
 
-**Not covered:** an attempt that fails, as on a full disk, counts as made. So does one that a peer answers with an error, as 0.5 does. The commit mark is then the only guard, as before.
+At first an attempt that failed, as on a full disk, counted as made. Now it is repeated, and only `declare-current` ends the wait.
+
+**Not covered:** a peer of 0.5 cannot give its remains. The commit mark is then the only guard, as before.
 
 **Cost.** Such a replica passes its gate a round or two later, and may reopen once more.
 
-**Test.** `RefillTest.theOnlyTwoCopiesAreDamagedAndAPowerCutTakesTheirMarks`.
+**Test.** `RefillTest.theOnlyTwoCopiesAreDamagedAndAPowerCutTakesTheirMarks` and `cutLogsWaitForTheRoomToBePiecedTogether`.

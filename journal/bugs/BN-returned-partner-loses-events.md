@@ -2,7 +2,7 @@
 
 **Found by** a tester of the core, a model.
 
-**Open.**
+**Half open.** The second history still begins, but stops once it meets the first.
 
 **How it shows.** C is voted out, B dies, C returns, and `declare-current` lets A and C go on. Later both lose power, and A its disk. B has been repaired, and is up before C. A and B go on alone, without what A and C had accepted.
 
@@ -13,6 +13,12 @@ so it does in the first. The only fix is to take back that promise, so that any 
 
 **What was done.** `declare-current` says to wipe the missing machine before it starts again, and the manual lists the case as not survived.
 
-**Not tried.** C could refuse a leader that lacks its committed entries, and so keep them for a repair by hand. The two histories can use the same terms, so positions alone do not show it.
+The two histories can use the same terms, so positions do not tell them apart. The number of the vote-out does: `declare-current` raises it by 2³², into a new *era*, and C takes it over within a second. No format changes.
 
-**Test,** expected to fail: `VoteOutTest.aPartnerThatWasDeclaredGoneDoesNotGoOnWithAnEmptyDisk`.
+- A and B send C nothing while it is out. Once it reports a later era, they stop, and `status` says how to go on from C's disk. What they accepted meanwhile must be sent again.
+- An empty A that hears C too ignores B's pledge, so no second history begins.
+- If the group has moved off C, that keeps its files and warns. The group goes on.
+
+**Left.** C's files go if the group has left all the nodes that C knows, or is moved onto C's node again.
+
+**Tests.** The two in `VoteOutTest` that begin with `aSecondHistory`. Expected to fail: `VoteOutTest.aPartnerThatWasDeclaredGoneDoesNotGoOnWithAnEmptyDisk`.

@@ -172,7 +172,7 @@ public final class Gate {
         return open;
     }
 
-    synchronized boolean isDeclaredCurrent() {
+    public synchronized boolean isDeclaredCurrent() {
         return declaredCurrent;
     }
 

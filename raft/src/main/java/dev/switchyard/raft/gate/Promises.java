@@ -8,7 +8,6 @@ import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
@@ -227,9 +226,7 @@ public final class Promises {
      */
     public synchronized boolean weighExclusion(List<Report> reports, Report own, Gate gate) {
         reports.forEach(this::learnFrom);
-        reports.stream()
-                .filter(peer -> isLatest(peer) && !peer.fromHungDisk())
-                .forEach(peer -> voteOut.attendance().hear(Objects.requireNonNull(peer.replica())));
+        reports.stream().filter(peer -> isLatest(peer) && !peer.fromHungDisk()).forEach(voteOut::hear);
         long latest = reports.stream().mapToLong(this::knownTo).max().orElse(0);
         if (gate.isOpen() && latest > incarnation) {
             // Its reports now show that it is replaced. Otherwise it would vouch for ever, to a partner that forgets.

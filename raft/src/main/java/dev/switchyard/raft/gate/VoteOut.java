@@ -28,6 +28,11 @@ public final class VoteOut {
     private volatile Exclusion exclusion = Exclusion.NONE;
     private volatile @Nullable Exclusion due;
 
+    /** The member that is out has reported a later era, so it has gone on with one of the two that shun it. */
+    private volatile boolean superseded;
+
+    private volatile boolean forked;
+
     /** The partner's first report since both have pledged. A later one could stay out of a follower's reach for ever. */
     private @Nullable Report toHold;
 
@@ -49,6 +54,26 @@ public final class VoteOut {
         return peer != null && peer.equals(exclusion.out());
     }
 
+    /** Whether it must not vote, lead or acknowledge, since the group has gone on without it. Takes no lock. */
+    public boolean isSuperseded() {
+        return superseded;
+    }
+
+    /** Whether its partner is {@linkplain #isSuperseded superseded} too, so that the two may have committed other entries. */
+    public boolean isForked() {
+        return forked;
+    }
+
+    synchronized void hear(Report peer) {
+        attendance.hear(Objects.requireNonNull(peer.replica()));
+        if (shuns(peer.replica())) {
+            superseded = exclusion.stands() && peer.exclusion().era() > exclusion.era();
+            forked = forked && superseded;
+        } else if (Objects.equals(peer.replica(), exclusion.partner())) {
+            forked = forked || (superseded && isShared(peer));
+        }
+    }
+
     /** Read it before the log and the term of the same report. */
     public Report.Stance stance(Gate gate, List<ReplicaId> members) {
         return new Report.Stance(exclusion, gate.isCaughtUp(), attendance.missedAmong(others(members)));
@@ -61,6 +86,8 @@ public final class VoteOut {
 
     synchronized void noteStored(Exclusion stored) {
         exclusion = stored;
+        superseded = superseded && stored.stands();
+        forked = forked && superseded;
         toHold = null;
         if (stored.equals(due)) {
             due = null;
@@ -75,8 +102,8 @@ public final class VoteOut {
 
     /** On the operator's word that the partner is gone, and so will never vouch. */
     public synchronized void abandon() {
-        if (awaitedPartner() != null) {
-            due = Exclusion.ended(exclusion.number());
+        if (awaitedPartner() != null && !forked) {
+            due = exclusion.abandoned();
         }
     }
 
@@ -85,8 +112,15 @@ public final class VoteOut {
      * being stored.
      */
     public synchronized void withdraw() {
-        if (exclusion.stands()) {
+        if (exclusion.stands() && !superseded) {
             due = exclusion.at(Stage.WITHDRAWN);
+        }
+    }
+
+    /** As {@link #withdraw}, for one that has no room to pledge. It uses up the number that a partner may have pledged under. */
+    public synchronized void decline() {
+        if (!exclusion.binds()) {
+            due = exclusion.declined();
         }
     }
 
@@ -104,7 +138,7 @@ public final class VoteOut {
         List<Report> all = Stream.concat(peers.stream(), Stream.of(own)).toList();
         List<ReplicaId> members = Report.newest(all).map(Report::members).orElse(List.of());
         List<Report> pledged = pledgedToThis(peers, members);
-        List<Report> inviters = inviters(pledged);
+        List<Report> inviters = inviters(pledged, Report.latestEra(all));
         // With a lost disk, one peer's number could hide a pledge to the other.
         boolean informed = gate.isOpen()
                 || gate.isDeclaredCurrent()
@@ -148,8 +182,9 @@ public final class VoteOut {
     }
 
     /** Those whose pledge is new to this replica, the latest first. */
-    private List<Report> inviters(List<Report> pledged) {
+    private List<Report> inviters(List<Report> pledged, long era) {
         return pledged.stream()
+                .filter(peer -> peer.exclusion().era() == era)
                 .filter(peer -> peer.exclusion().number() > exclusion.number() || outdates(peer.exclusion(), exclusion))
                 .sorted(Comparator.comparingLong(peer -> -peer.exclusion().number()))
                 .toList();
@@ -203,7 +238,8 @@ public final class VoteOut {
             return stepIf(declined, Stage.WITHDRAWN);
         }
         if (isBack(exclusion)) {
-            return Optional.of(exclusion.at(Stage.WITHDRAWN));
+            // To take it back from a later era would write over the only copy of what was committed there.
+            return stepIf(!superseded, Stage.WITHDRAWN);
         }
         if (exclusion.stage() == Stage.PLEDGED) {
             return stepIf(holdsAllOf(partner, own, durable), Stage.VOUCHING);
@@ -228,6 +264,7 @@ public final class VoteOut {
                 .anyMatch(id -> all.stream().anyMatch(report -> report.excludes(id)));
         Report partner = reportOf(exclusion.partner(), peers);
         boolean left = partner != null
+                && !forked
                 && partner.exclusion().number() >= exclusion.number()
                 && !isShared(partner)
                 && !outdates(exclusion, partner.exclusion());

@@ -58,6 +58,10 @@ final class Fence {
         if (!replica.runs(from)) {
             return CompletableFuture.failedFuture(new RpcException(Kind.UNREACHABLE, replica.group() + " has closed"));
         }
+        // A member that is out would take the entries, though it may have gone on with others.
+        if (promises.voteOut().shuns(to)) {
+            return CompletableFuture.failedFuture(votedOut(to));
+        }
         return replica.host().peers().call(to.node(), method, timeout, parts).thenApply(reply -> {
             Decoder in = new Decoder(reply);
             requireVoter(to, in.getFixed());
@@ -146,11 +150,18 @@ final class Fence {
 
     private void requireVoter(ReplicaId peer, long incarnation) {
         if (promises.voteOut().shuns(peer)) {
-            throw new RpcException(Kind.UNREACHABLE, peer + " is voted out of " + replica.group());
+            throw votedOut(peer);
+        }
+        if (promises.voteOut().isSuperseded()) {
+            throw new RpcException(Kind.UNREACHABLE, replica.group() + " has gone on without " + replica.id());
         }
         if (!promises.peers().admits(peer, incarnation)) {
             throw replaced(peer);
         }
+    }
+
+    private RpcException votedOut(ReplicaId id) {
+        return new RpcException(Kind.UNREACHABLE, id + " is voted out of " + replica.group());
     }
 
     private RpcException replaced(ReplicaId id) {

@@ -147,12 +147,17 @@ record PeerService(HostContext context, RatisHost host) {
         return encode(engine.entries(request.from(), last, READ_BYTES));
     }
 
-    private Bytes remains(Peers.RemainsRead request) throws IOException {
+    /** The caller takes a plain failure for that of a release without this call, and would go on without these files. */
+    private Bytes remains(Peers.RemainsRead request) {
         LogRemains remains = replica(request.group()).remains();
         Long term = request.term();
-        return term == null
-                ? Json.encode(new Peers.Remains(remains.stretches(request.from())))
-                : encode(remains.read(new Position(term, request.from()), request.to(), READ_BYTES));
+        try {
+            return term == null
+                    ? Json.encode(new Peers.Remains(remains.stretches(request.from())))
+                    : encode(remains.read(new Position(term, request.from()), request.to(), READ_BYTES));
+        } catch (IOException e) {
+            throw new RpcException(Kind.UNREACHABLE, "its files cannot be read: " + e);
+        }
     }
 
     private static Bytes encode(List<LogEntryProto> entries) {

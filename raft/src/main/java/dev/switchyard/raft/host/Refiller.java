@@ -36,7 +36,7 @@ final class Refiller {
     private volatile @Nullable Attempt ended;
 
     /** One that finds entries ends its run, so the next run makes another. */
-    private record Attempt(long run, List<String> nodes) {}
+    private record Attempt(long run, List<String> nodes, boolean failed) {}
 
     private final AtomicLong runs = new AtomicLong();
 
@@ -52,13 +52,16 @@ final class Refiller {
 
     /**
      * Whether the gate must stay closed for an attempt with these peers. A commit mark lags and is not synced, so only the files
-     * may show that committed entries were cut off. Peers that have all caught up hold those between them.
+     * may show that committed entries were cut off. Peers that have all caught up hold those between them. Only an operator lets it open after a failure.
      */
     boolean precedesGate(Collection<String> peers, List<Report> answers) {
         boolean othersHoldAll =
                 peers.size() > 1 && answers.stream().allMatch(answer -> answer.replica() == null || answer.caughtUp());
         Attempt last = ended;
-        boolean tried = last != null && last.run == runs.get() && last.nodes.containsAll(peers);
+        boolean tried = last != null
+                && last.run == runs.get()
+                && last.nodes.containsAll(peers)
+                && (!last.failed || replica.gate().isDeclaredCurrent());
         return hasSetAside && !replica.gate().isOpen() && !othersHoldAll && !tried;
     }
 
@@ -67,10 +70,10 @@ final class Refiller {
         if (underWay.compareAndSet(false, true)) {
             List<String> nodes = new ArrayList<>(peers);
             nodes.add(0, replica.host().node());
-            Attempt attempt = new Attempt(runs.get(), nodes);
+            long run = runs.get();
             replica.host().runInBackground(() -> run(engine, nodes)).whenComplete((done, failure) -> {
                 replica.troubles().note(Troubles.Task.REFILL, failure);
-                ended = attempt;
+                ended = new Attempt(run, nodes, failure != null);
                 underWay.set(false);
             });
         }
@@ -89,7 +92,8 @@ final class Refiller {
         }
         List<PeerEntries> sources = new ArrayList<>();
         List<Stretch> pieces = new ArrayList<>();
-        for (String node : List.copyOf(nodes)) {
+        IOException unheard = null;
+        for (String node : nodes) {
             PeerEntries source = new PeerEntries(replica, node);
             try {
                 pieces.addAll(source.remains(last.index()));
@@ -99,7 +103,7 @@ final class Refiller {
                 if (e.getCause() instanceof RpcException failure
                         && (failure.kind() == RpcException.Kind.NO_REPLY
                                 || failure.kind() == RpcException.Kind.UNREACHABLE)) {
-                    nodes.remove(node); // The attempt does not count as made with it.
+                    unheard = new IOException(node + " does not say what it has left: " + failure.getMessage(), e);
                 }
             }
         }
@@ -110,6 +114,9 @@ final class Refiller {
             }
         } finally {
             Disk.delete(replica.folder().refill());
+        }
+        if (unheard != null) {
+            throw unheard;
         }
     }
 

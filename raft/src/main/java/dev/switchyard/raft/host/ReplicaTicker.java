@@ -42,6 +42,10 @@ final class ReplicaTicker {
             + " If the cluster runs on other nodes, start this one with --join. If two disks were lost, put one back,"
             + " or run `switchyard declare-current` for this node, which can lose accepted events";
 
+    private static final String MOVED_ON = "a machine that `declare-current` did without has begun a second history,"
+            + " and the group now lacks entries that only this disk has. Copy this node's data, then wipe it."
+            + " Check all usage since that command against its source";
+
     private final Engine engine;
     private final RatisReplica replica;
     private final Succession succession;
@@ -237,6 +241,15 @@ final class ReplicaTicker {
                 .whenComplete((done, failure) -> asking.set(false));
     }
 
+    /** A tombstone tells no era. */
+    private void leaveUnlessForked(Report proof, List<Report> answers, Report own) {
+        if (proof.caughtUp() && Report.latestEra(answers) < own.exclusion().era()) {
+            replica.troubles().begin(Troubles.Task.LEAVE, MOVED_ON);
+        } else {
+            replica.removedBy(proof);
+        }
+    }
+
     private void weigh(List<Report> answers, Gate gate) {
         if (!replica.runs(engine)) {
             return; // The gate may have closed since, and this one would vouch for the next incarnation.
@@ -250,7 +263,7 @@ final class ReplicaTicker {
         Report.newest(reports.stream()
                         .filter(report -> report.excludes(replica.id()))
                         .toList())
-                .ifPresentOrElse(replica::removedBy, () -> {
+                .ifPresentOrElse(proof -> leaveUnlessForked(proof, answers, own), () -> {
                     if (replica.refiller().precedesGate(answering, answers)) {
                         replica.refiller().begin(engine, answering);
                         return;

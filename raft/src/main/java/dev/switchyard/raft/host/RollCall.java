@@ -1,5 +1,6 @@
 package dev.switchyard.raft.host;
 
+import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.gate.VoteOut;
 import dev.switchyard.raft.message.Exclusion;
 import dev.switchyard.raft.message.Peers;
@@ -29,6 +30,10 @@ final class RollCall {
     private static final int TICKS_BETWEEN_ROUNDS = 1_000 / RatisSettings.TICK_MS;
     private static final int TICKS_TO_JOIN_IN = 4 * TICKS_BETWEEN_ROUNDS;
 
+    private static final String FORKED = "a machine that `declare-current` did without has begun a second history,"
+            + " and only %1$s has what was accepted in the first. Stop this node and %2$s, and set the data of both aside."
+            + " Then start them empty, and run `switchyard declare-current` for each";
+
     private final RatisReplica replica;
     private final VoteOut voteOut;
     private final ExclusionFile file;
@@ -41,6 +46,7 @@ final class RollCall {
     private volatile boolean calling;
     private volatile boolean storeFails;
     private volatile boolean loaded;
+    private volatile boolean canDecline;
     private long ticks;
 
     RollCall(RatisReplica replica, VoteOut voteOut) {
@@ -62,9 +68,15 @@ final class RollCall {
         calling = exclusion.binds() || lacksAMember(engine);
         boolean joinsIn = ticksLeftToJoinIn.updateAndGet(left -> Math.max(0, left - 1)) > 0;
         boolean asking = replica.gate().isOpen() && (calling || joinsIn);
+        boolean unready = !exclusion.binds() && !canDecline;
+        if (asking && unready) {
+            storeAfter(this::prepareToDecline);
+        }
+        noteFork(exclusion);
         // Its partner would pledge, and could not take that back until this disk had room for the answer.
         voteOut.attendance()
                 .tick(asking
+                        && !unready
                         && !replica.host().headroom().isFull()
                         && !replica.writes().isHung());
         boolean underWay = exclusion.binds()
@@ -74,6 +86,24 @@ final class RollCall {
             askAll(engine);
         }
         storeWhatIsDue();
+    }
+
+    private void noteFork(Exclusion exclusion) {
+        ReplicaId out = exclusion.out();
+        ReplicaId partner = exclusion.partner();
+        if (voteOut.isForked() && out != null && partner != null) {
+            replica.troubles().begin(Troubles.Task.FORK, FORKED.formatted(out.node(), partner.node()));
+        } else {
+            replica.troubles().end(Troubles.Task.FORK);
+        }
+    }
+
+    private void prepareToDecline() throws IOException {
+        Exclusion exclusion = voteOut.exclusion();
+        if (!exclusion.binds() && voteOut.due() == null) {
+            replica.writes().during(() -> file.prepareToDecline(exclusion));
+            canDecline = true;
+        }
     }
 
     /** It does not wait for an election, nor share the patience of a cold start. */
@@ -96,6 +126,8 @@ final class RollCall {
         boolean lacksRoom = storeFails || replica.waitsForRoom();
         if (lacksRoom && voteOut.shuns(question.asker()) && voteOut.exclusion().stands()) {
             storeAfter(voteOut::withdraw);
+        } else if (lacksRoom && canDecline && question.callsTheRoll()) {
+            storeAfter(voteOut::decline);
         }
     }
 
@@ -152,7 +184,7 @@ final class RollCall {
         }
     }
 
-    private void storeAfter(Runnable decision) {
+    private void storeAfter(Disk.Step decision) {
         if (storing.compareAndSet(false, true)) {
             replica.host()
                     .runInBackground(() -> replica.unlessClosed(() -> {
@@ -178,6 +210,7 @@ final class RollCall {
             replica.troubles().begin(Troubles.Task.VOTE_OUT, e);
             return;
         }
+        canDecline = false;
         replica.promises().noteExclusion(due);
         if (due.stage() == Exclusion.Stage.AGREED) {
             LOG.warn("{} is voted out of {} until it answers again", due.out(), replica.group());

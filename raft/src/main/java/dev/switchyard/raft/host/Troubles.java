@@ -18,6 +18,8 @@ final class Troubles {
     enum Task {
         OPEN("is closed"),
         REJOIN("stays empty"),
+        FORK("has stopped"),
+        LEAVE("keeps its files"),
         LOAD("cannot load its files"),
         READ("cannot read its log"),
         REFILL("cannot piece its log together"),

@@ -15,6 +15,9 @@ public record Exclusion(
         @Nullable ReplicaId partner) {
     public static final Exclusion NONE = ended(0);
 
+    /** The bits of a number above these count how often an operator has ended one. */
+    private static final int ERA_SHIFT = 32;
+
     /** A replica shuns the third in every stage but the last. */
     public enum Stage {
         PLEDGED,
@@ -29,6 +32,20 @@ public record Exclusion(
 
     public static Exclusion ended(long number) {
         return new Exclusion(number, Stage.ENDED, null, null);
+    }
+
+    /** Ends it without the partner's knowledge. Members take over each other's numbers, so only the partner stays in the old era. */
+    public Exclusion abandoned() {
+        return ended(number + (1L << ERA_SHIFT));
+    }
+
+    /** The next one, ended before it began. */
+    public Exclusion declined() {
+        return ended(number + 1);
+    }
+
+    public long era() {
+        return number >> ERA_SHIFT;
     }
 
     public Exclusion at(Stage next) {

@@ -84,6 +84,13 @@ public record Report(
                 .max(Comparator.comparing(Report::last).thenComparingLong(Report::settledIndex));
     }
 
+    public static long latestEra(List<Report> reports) {
+        return reports.stream()
+                .mapToLong(report -> report.exclusion().era())
+                .max()
+                .orElse(0);
+    }
+
     /** Whether this proves that the id is not a member and never will be again. */
     public boolean excludes(ReplicaId id) {
         // A node is invited again only under a committed configuration that lacks it. That shows even after a full

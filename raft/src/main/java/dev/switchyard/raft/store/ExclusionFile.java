@@ -11,7 +11,7 @@ import java.nio.file.Path;
  * Where a replica keeps its last {@link Exclusion}. The gate treats a missing or damaged file as it does an old disk.
  *
  * <p>A pledge has a file of its own, and its withdrawal is stored beside it beforehand. So withdrawing only deletes a file, which
- * a full disk allows.
+ * a full disk allows. Declining a pledge is prepared in the same way.
  */
 public record ExclusionFile(ReplicaFolder folder, ReplicaId owner) {
     /** A node that has left a group may return under another id. */
@@ -35,6 +35,14 @@ public record ExclusionFile(ReplicaFolder folder, ReplicaId owner) {
             Files.deleteIfExists(pledge());
             Disk.sync(folder.path());
         }
+    }
+
+    /** @param ended what is stored now */
+    public void prepareToDecline(Exclusion ended) throws IOException {
+        if (!Disk.exists(pledge()) || !read(pledge()).equals(ended)) {
+            Disk.writeRecord(pledge(), new Stored(owner, ended));
+        }
+        fallBackTo(ended.declined());
     }
 
     private void fallBackTo(Exclusion exclusion) throws IOException {

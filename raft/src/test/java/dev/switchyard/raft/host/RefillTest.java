@@ -59,6 +59,32 @@ class RefillTest {
     @ValueSource(booleans = {false, true})
     void theOnlyTwoCopiesAreDamagedAndAPowerCutTakesTheirMarks(boolean repliesAreLost) throws IOException {
         hosts.losingRemains.addAll(repliesAreLost ? ABC : List.of());
+        damageTheOnlyTwoCopiesAndLoseTheirMarks();
+
+        assertAllGoOn();
+    }
+
+    @Test
+    void cutLogsWaitForTheRoomToBePiecedTogether() throws IOException {
+        damageTheOnlyTwoCopiesAndLoseTheirMarks();
+        for (String name : ABC) {
+            hosts.freeBytes.put(name, 0L);
+            hosts.start(name);
+        }
+        for (String name : List.of("a", "b")) {
+            await(
+                    name + " has tried",
+                    () -> hosts.status(name).troubles().toString().contains("cannot piece its log together"));
+        }
+        hosts.assertNoLeaderIsElected();
+
+        hosts.freeBytes.clear();
+
+        hosts.append(1, 100);
+        hosts.assertAllHeldBy(ABC);
+    }
+
+    private void damageTheOnlyTwoCopiesAndLoseTheirMarks() throws IOException {
         hosts.stop("c");
         hosts.append(12, 100);
         long last = markAndStop(List.of("a", "b"));
@@ -66,8 +92,6 @@ class RefillTest {
         damage("b", last - 4);
         Files.delete(hosts.replicaFolder("a").commitMark());
         Files.delete(hosts.replicaFolder("b").commitMark());
-
-        assertAllGoOn();
     }
 
     @Test

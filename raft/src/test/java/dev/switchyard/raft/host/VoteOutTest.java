@@ -89,13 +89,7 @@ class VoteOutTest {
     void aPartnerThatWasDeclaredGoneDoesNotGoOnWithAnEmptyDisk() throws IOException {
         try (Hosts hosts = new Hosts(root).found()) {
             try {
-                cutOffUntilOut(hosts);
-                hosts.stop("b");
-                hosts.heal();
-                await("c waits for b", () -> hosts.status("c").waitingFor().equals(List.of("b")));
-                await("c leads no more", () -> hosts.findLeader().isEmpty());
-                hosts.machine("c").replica.declareCurrent();
-                hosts.append(1, 100);
+                goOnWithoutB(hosts);
             } catch (AssertionError e) {
                 throw new IllegalStateException("the set-up failed", e);
             }
@@ -108,6 +102,92 @@ class VoteOutTest {
                 hosts.assertNoLeaderIsElected();
             }
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSecondHistoryStopsWhenItMeetsTheFirstWhichCanThenGoOn(boolean survivorReboots) throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            forkBesideA(hosts);
+            if (survivorReboots) {
+                hosts.stop("a");
+                hosts.start("a");
+            }
+            hosts.heal();
+
+            for (String name : BC) {
+                await(
+                        name + " says so",
+                        () -> hosts.status(name).troubles().toString().contains("second history"));
+            }
+            await("nobody leads", () -> hosts.findLeader().isEmpty());
+            hosts.assertNoLeaderIsElected();
+
+            hosts.stop("b", "c");
+            for (String name : BC) {
+                hosts.wipe(name);
+                hosts.start(name).rejoin(hosts.group, ABC);
+            }
+            await(
+                    "b asks for the word",
+                    () -> hosts.status("b").troubles().toString().contains("only one member has data"));
+            hosts.machine("b").replica.declareCurrent();
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(ABC);
+        }
+    }
+
+    @Test
+    void aSecondHistoryThatHasMovedOnCannotRemoveTheLastCopyOfTheFirst() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            forkBesideA(hosts);
+            hosts.start("d");
+            hosts.machine(hosts.leader()).replica.moveTo(List.of("b", "c", "d")).join();
+            hosts.heal();
+
+            await("a says so", () -> hosts.status("a").troubles().toString().contains("second history"));
+            assertThat(hosts.machine("a").texts()).containsAll(hosts.acknowledged());
+        }
+    }
+
+    /** Only a has the last acknowledged entry, and b and c have committed others without it. */
+    private static void forkBesideA(Hosts hosts) throws IOException {
+        goOnWithoutB(hosts);
+        hosts.assertAllHeldBy(List.of("a", "c"));
+        await("a has heard the word", () -> numberOn(hosts, "a") == numberOn(hosts, "c"));
+        hosts.isolate("a");
+        hosts.stop("c");
+        hosts.wipe("c");
+        hosts.start("b");
+        hosts.start("c").rejoin(hosts.group, ABC);
+        for (int i = 0; i < 5; i++) {
+            await(
+                    "they commit",
+                    () -> hosts.machine(hosts.leader())
+                            .replica
+                            .append(ListMachine.entry("other", 100))
+                            .handle((done, failure) -> failure == null)
+                            .join());
+        }
+    }
+
+    private static long numberOn(Hosts hosts, String name) {
+        return hosts.host(name)
+                .replica(hosts.group)
+                .promises()
+                .voteOut()
+                .exclusion()
+                .number();
+    }
+
+    private static void goOnWithoutB(Hosts hosts) {
+        cutOffUntilOut(hosts);
+        hosts.stop("b");
+        hosts.heal();
+        await("c waits for b", () -> hosts.status("c").waitingFor().equals(List.of("b")));
+        await("c leads no more", () -> hosts.findLeader().isEmpty());
+        hosts.machine("c").replica.declareCurrent();
+        hosts.append(1, 100);
     }
 
     @ParameterizedTest
@@ -128,6 +208,29 @@ class VoteOutTest {
             hosts.disk("b").mend();
             hosts.assertAllHeldBy(ABC);
             awaitOut(hosts, null);
+        }
+    }
+
+    @Test
+    void aDiskThatFillsBetweenTheTwoPledgesKeepsNobodyOut() throws IOException {
+        try (Hosts hosts = new Hosts(root).withFaultyDisks().found()) {
+            hosts.append(3, 100);
+            hosts.assertAllHeldBy(ABC);
+            hosts.isolate("a");
+            hosts.append(1, 100);
+            await(
+                    "b calls the roll",
+                    () -> Files.exists(hosts.replicaFolder("b").path().resolve("pledge")));
+            hosts.disk("b").plan(Fault.FULL, 0);
+            await("only c has pledged", () -> numberOn(hosts, "c") > 0);
+            fillUntilClosed(hosts, "b");
+
+            hosts.heal();
+
+            hosts.append(1, 100);
+            hosts.assertAllHeldBy(List.of("a", "c"));
+            hosts.disk("b").mend();
+            hosts.assertAllHeldBy(ABC);
         }
     }
 
