@@ -174,6 +174,11 @@ final class Fence {
         loaded = true;
     }
 
+    /** A question that is still being answered must not write into a folder that is being deleted. */
+    synchronized void close() {
+        loaded = false;
+    }
+
     /** A replaced process may outlast a reboot of both its peers. Blocks. */
     synchronized void store() {
         Map<String, Long> known = promises.peers().all();

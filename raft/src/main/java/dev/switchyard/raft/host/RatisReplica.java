@@ -204,6 +204,7 @@ final class RatisReplica {
         if (!closed) {
             closed = true;
             stop();
+            fence.close();
             driver.close(removed);
         }
     }
