@@ -2,10 +2,22 @@
 
 **Found by** a model, by reading.
 
-**How it shows.** One build starts `vm-1` and the next stops `VM-1`, so the first bills for ever.
+**How it showed.** One build starts `vm-1` and the next stops `VM-1`, so the first bills for ever.
 
 **Cause.** What a jar says of its fields is only compared. A guarded ramp compares the keys too, but `patch`, `ramp set` and `--allow-diff` compare no rows.
 
-**Still open.** No fix was built. Checking the key against the declared field would refuse composite keys. Naming each stop that ends nothing would also name every event outside a `where`. The lead is to run both builds on the log's latest events before such a change.
+**Fix.** Before such a command, the node runs the new build on the newest small window that has a change of a level, and compares its keys with the ledger's. It refuses if a key is gone and another has its place.
 
-**Test.** `LevelKeysTest`, which is expected to fail.
+| Option | Outcome |
+| --- | --- |
+| Check the key against the declared field | It refuses composite keys. |
+| Name each stop that ends nothing | It names every event outside a `where`. |
+| Run both builds on made-up events | A job that casts its fields throws, and a sound rewrite can differ on data that nobody sends. |
+| Replay the old build too | Twice the work, and once a wrong build has got in, it would refuse the way back. |
+| **Compare with the recorded keys** | Chosen. |
+
+**Limit.** It is a sample: 64 moments, from the last 128 small windows that the log still holds. Code that differs only for other events passes, and no check can rule that out. The command also goes on if the ledger or a log gives no answer in 10 s, since a patch may be what frees them.
+
+**Cost.** With a jar and levels, these commands start a worker and replay one small window first.
+
+**Test.** `LevelKeysTest`, which billed the stopped machine before.

@@ -8,7 +8,7 @@
 
 **Fix.** It is tried with nine rising values, up to the first that sets the level, and a throw ends only that try.
 
-**Still open.** No list of values suits every job. One that counts up to its value, and then sets zero whatever that was, counts as hung.
+**Still open.** No list of values suits every job. One that counts up to its value, and then sets zero whatever that was, counts as hung. No fix is possible while `value()` returns zero: one job may set zero for all values but one, and another for all, and no number of runs tells them apart. `JobTesterTest.norDoesOneFromAJobThatPricesOnlyOneSize` is expected to fail. A job that asks `hasValue()` is never misjudged.
 
 **Cost.** Nine more runs for a stop with no value, if the job has read `value()`.
 

@@ -279,6 +279,7 @@ public final class Node implements AutoCloseable {
                 turnstile,
                 ingest.refusals()::keepInvalid,
                 control,
+                audits::requireSameKeys,
                 metrics,
                 budget);
         List<Route> routes = new ArrayList<>(List.of(audits.route()));

@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 class LevelKeysTest {
@@ -41,25 +40,29 @@ class LevelKeysTest {
     }
 
     @Test
-    @ExpectedToFail(value = "nothing compares the keys that two builds make", withExceptions = AssertionError.class)
-    void aStopEndsItsLevelAfterAnAttemptToSpellKeysAnew() throws Exception {
-        String invoice = SetUp.resultOf(() -> {
-            try (TestCluster cluster =
-                    TestCluster.of(3, Settings.of(List.of(2L), 8, 1, 1, 1)).start()) {
-                HttpUser user = new HttpUser(cluster.api());
-                Path jar = cluster.jar(PrefixesKeys.class);
-                cluster.done("patch", "v1", "--jar", jar, "--set", "prefix=vm-");
-                user.awaitLogTime(Instant.now().plusSeconds(4));
-                assertThat(invoiceAfterSetting(cluster, 4)).contains("vcpus");
+    void aStopEndsItsLevelAfterAttemptsToSpellKeysAnew() throws Exception {
+        try (TestCluster cluster =
+                TestCluster.of(3, Settings.of(List.of(2L), 8, 1, 1, 1)).start()) {
+            HttpUser user = new HttpUser(cluster.api());
+            Path jar = cluster.jar(PrefixesKeys.class);
+            cluster.done("patch", "v1", "--jar", jar, "--set", "prefix=vm-");
+            user.awaitLogTime(Instant.now().plusSeconds(4));
+            assertThat(invoiceAfterSetting(cluster, 4)).contains("vcpus");
+            cluster.done("deploy", "v2", "--jar", jar, "--set", "prefix=VM-");
 
-                // A refusal would be right, so the exit code is free.
-                cluster.run("patch", "v1", "--jar", jar, "--set", "prefix=VM-");
-                user.awaitLogTime(Instant.now().plusSeconds(4));
-
-                return invoiceAfterSetting(cluster, 0);
+            for (List<String> command : List.of(
+                    List.of("patch", "v1", "--set", "prefix=VM-"),
+                    List.of("patch", "v1", "--set", "prefix=VM-", "--recompute"),
+                    List.of("patch", "v1", "--like", "v2"),
+                    List.of("ramp", "set", "v2", "100"),
+                    List.of("ramp", "start", "v2", "--over", "1m", "--allow-diff"))) {
+                assertThat(cluster.run(command.toArray()).exits(1).stderr()).contains("'vm-1'", "'VM-1'");
             }
-        });
-        assertThat(invoice).doesNotContain("vcpus");
+            cluster.done("patch", "v1", "--set", "unused=1");
+
+            user.awaitLogTime(Instant.now().plusSeconds(4));
+            assertThat(invoiceAfterSetting(cluster, 0)).doesNotContain("vcpus");
+        }
     }
 
     private static String invoiceAfterSetting(TestCluster cluster, int vcpus) {

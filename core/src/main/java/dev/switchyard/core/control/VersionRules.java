@@ -237,11 +237,8 @@ final class VersionRules {
             Build model = deployed(state.config, patch.like()).build();
             return newBuild(version.name(), model.jarSha256(), model.settings());
         }
-        Map<String, String> settings = new TreeMap<>(version.build().settings());
-        patch.settings().forEach((key, value) -> settings.compute(key, (same, old) -> value.isEmpty() ? null : value));
-        String jar =
-                patch.jarSha256() != null ? patch.jarSha256() : version.build().jarSha256();
-        return newBuild(version.name(), jar, settings);
+        Build code = PatchedCode.of(version.build(), patch, version.build().id());
+        return newBuild(version.name(), code.jarSha256(), code.settings());
     }
 
     private Build newBuild(String version, @Nullable String jar, Map<String, String> settings) {

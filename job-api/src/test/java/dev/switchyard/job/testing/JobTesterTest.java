@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class JobTesterTest {
     @Test
@@ -225,6 +226,13 @@ class JobTesterTest {
     void norDoesOneFromAJobThatBillsWholeTerabytes() {
         assertThat(billedAfterEventWithoutValue(
                         8_000_000_000_000L, "renamed", value -> value.divideToIntegralValue(BigDecimal.TEN.pow(12))))
+                .isEqualByComparingTo("800");
+    }
+
+    @Test
+    @ExpectedToFail(value = "no list of trial values suits every job", withExceptions = AssertionError.class)
+    void norDoesOneFromAJobThatPricesOnlyOneSize() {
+        assertThat(billedAfterEventWithoutValue(8, "renamed", value -> value.intValue() == 8 ? value : BigDecimal.ZERO))
                 .isEqualByComparingTo("800");
     }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster's status, and what operators ask of it. */
@@ -32,6 +33,7 @@ final class ControlRoutes {
 
     private final ControlClient control;
     private final KnownTenants tenants;
+    private final Function<Command, CompletableFuture<Void>> keyCheck;
     private final Executor renderers;
 
     /** For tokens that may not see all tenants, whose names can be in stuck events, reasons and job settings. */
@@ -45,7 +47,12 @@ final class ControlRoutes {
 
     private record BriefVersion(String name, Status.VersionState state, double percent) {}
 
-    ControlRoutes(ControlClient control, KnownTenants tenants, Executor renderers) {
+    ControlRoutes(
+            ControlClient control,
+            KnownTenants tenants,
+            Function<Command, CompletableFuture<Void>> keyCheck,
+            Executor renderers) {
+        this.keyCheck = keyCheck;
         this.tenants = tenants;
         this.control = control;
         this.renderers = renderers;
@@ -109,6 +116,7 @@ final class ControlRoutes {
             throw new Problem(428, NEEDS_REVISION);
         }
         return checkTenants(command, request)
+                .thenCompose(checked -> keyCheck.apply(command))
                 .thenCompose(checked -> given < 0 ? control.seenRevision() : CompletableFuture.completedFuture(given))
                 .thenCompose(seen -> command instanceof Command.Patch patch
                         ? patch(patch, grant, seen)

@@ -1,5 +1,6 @@
 package dev.switchyard.server.api;
 
+import dev.switchyard.core.control.Command;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.api.events.EventsRoute;
 import dev.switchyard.server.api.reads.RowReads;
@@ -25,7 +26,9 @@ import dev.switchyard.transport.ConnectionLimit;
 import io.netty.handler.ssl.SslContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A node's HTTP interface: ingest, reads, commands, metrics and the console. */
@@ -46,6 +49,7 @@ public final class HttpApi implements AutoCloseable {
             Turnstile turnstile,
             InvalidEvents invalid,
             ControlClient control,
+            Function<Command, CompletableFuture<Void>> keyCheck,
             NodeMetrics metrics,
             MemoryBudget memory) {}
 
@@ -75,7 +79,7 @@ public final class HttpApi implements AutoCloseable {
         routes.addAll(new LedgerRoutes(node.ledger(), node.link(), renderers.prompt()).routes());
         KnownTenants tenants = new KnownTenants(
                 node.ledger(), node.settings(), () -> node.link().timeline().timeS());
-        routes.addAll(new ControlRoutes(node.control(), tenants, renderers.prompt()).routes());
+        routes.addAll(new ControlRoutes(node.control(), tenants, node.keyCheck(), renderers.prompt()).routes());
         routes.addAll(new MonitoringRoutes(node, renderers.prompt()).routes());
         routes.addAll(
                 new DestinationRoutes(node.control()::status, node.link()::timeline, renderers.prompt()).routes());

@@ -1,5 +1,6 @@
 package dev.switchyard.server.audit;
 
+import dev.switchyard.core.control.Command;
 import dev.switchyard.core.ledger.reply.Differences;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
@@ -37,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Computes a final window again from the retained logs, with its owners or another version. It changes nothing. */
 public final class Audits {
-    private static final long LEAST_ROW_BYTES =
+    static final long LEAST_ROW_BYTES =
             Long.getLong("switchyard.auditBytes", Runtime.getRuntime().maxMemory() / 32);
 
     private static final int MOST_LISTED = (int) (Runtime.getRuntime().maxMemory() / 8192);
@@ -59,6 +60,11 @@ public final class Audits {
     /** Lets other nodes' audits use the partitions that this node leads. */
     public void serve(RpcRegistry peerPort, Partitions partitions, ArchiveReplays archive) {
         LogQuestions.serve(peerPort, new NodeLogs(partitions, link, archive));
+    }
+
+    /** Fails if the command would give traffic to a build that spells a level's keys anew. */
+    public CompletableFuture<Void> requireSameKeys(Command command) {
+        return new LevelKeyTrial(settings, link, ledger, replays).require(command);
     }
 
     public Route route() {

@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * here uses its build, and a little longer.
  */
 public final class SideWorkers {
+    /** Of code that no version runs yet. It bills nothing, so nothing is in doubt if it adds late. */
+    public static final String TRIAL_ID = Build.id("+trial", 0);
+
     /** A backfill comes in many small steps, and a JVM's start costs more than any of them. */
     private static final long LINGER_S = 20;
 
@@ -84,7 +87,11 @@ public final class SideWorkers {
         return jar.thenApplyAsync(
                 path -> {
                     try {
-                        return new WorkerProcess("side", settings, build, path, error -> lateUses.add(build, error));
+                        return new WorkerProcess("side", settings, build, path, error -> {
+                            if (!build.id().equals(TRIAL_ID)) {
+                                lateUses.add(build, error);
+                            }
+                        });
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }

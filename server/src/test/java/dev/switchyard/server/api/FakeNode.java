@@ -93,6 +93,7 @@ final class FakeNode implements AutoCloseable {
                 turnstile,
                 (events, dropped) -> CompletableFuture.completedFuture(null),
                 fake(ControlClient.class),
+                command -> CompletableFuture.completedFuture(null),
                 new NodeMetrics(),
                 MemoryBudget.ofHeap());
         api = new HttpApi(senders, null, services, List.of(), limits);
