@@ -13,10 +13,19 @@ Take a row of 10,000 under `--tolerance 10`, and 100 backfills that the base bil
 | Store both sides, and restate the row when its verdict turns | 10,050 | 20,000 | A backfill would take back adjustments that are invoiced. |
 | **Store what the row has used** | 10,050 | About 18,000 | Chosen. |
 
-**How.** Every sum that differs, and any distinct row that passes only as a part of its total, adds its difference to the bucket's `Leeway`, in the same ledger entry as its
-adjustments. The record counts its steps, so a step that was judged before another log's is not taken, and is judged again. The first row that does not pass rolls the ramp back.
+**How.** Every row that differs adds that to its bucket's `Leeway`, in the same ledger entry as its adjustments. The record counts its steps, so a step that was judged before another log's is not taken,
+and is judged again. The first row that does not pass rolls the ramp back.
 
-**What is left.** The account [lacks what the window's own events used](bugs/BN-backfill-gets-tolerance-twice.md). Once a row's backfills together differ by more than the tolerance, which of them the base bills depends on their order. The row stays within the tolerance of what it
-would be had the base billed them all. A window that is still open is measured by what it has so far. A largest, smallest or latest amount keeps no account, and neither a backup nor a mend carries one.
+The window's own events use the share too, [which the first fix missed](bugs/BN-backfill-gets-tolerance-twice.md).
+
+| Where the base's side of those comes from | Why not |
+| --- | --- |
+| The owner's rows stand in | 9,100 for the base's 11,000, under 10%. |
+| A replay | The log is mostly gone. |
+| Each row's difference, stored at the seal | The ledger's thread would compare every row. An open window's totals and differences would be of two moments. |
+| **The guard's own two tables, and a copy of the base's once it seals** | Chosen. A distinct row's other members travel as numbers. |
+
+**What is left.** Once a row's backfills together differ by more than the tolerance, which of them the base bills depends on their order. That cannot be helped: the first is invoiced before the second is known.
+A window that is still open is measured by what it has so far, and its seal judges only its own events. A backup carries no account, so a restored window's backfills must pass alone.
 
 **A wrong guess.** The second option looked like the whole fix, and is what the manual said.

@@ -1,18 +1,17 @@
-# A backfill gets a tolerance that its row has used already (half open)
+# A backfill got a tolerance that its row had used already
 
 **Found by** a tester of the fixes for release 0.6, a model.
 
 **How it showed.** Under `--tolerance 10`, or `--expect-diff m=-10%..0%`, the candidate gave 9% off and billed cached events at 0. A row had 10,000 of plain usage, and got a backfill of 1,000 cached.
 The invoice was 9,100, which is 17% below the base's 11,000, and the ramp went on. Release 0.5 bills 10,100.
 
-**Cause.** `GuardedRows.onTopOf` takes the owner's adjusted total, plus `Leeway`, for the base's. But `Leeway` had neither the difference of the window's own events, nor that of backfills that passed alone.
-So a sum can end about twice the tolerance from the base's.
+**Cause.** The owner's adjusted total stood in for the base's. That left out the difference of the window's own events, and of backfills that passed alone.
 
-**Fix.** A backfilled sum adds its difference to `Leeway` though it passes alone, so a row's backfills together get its share once.
+**Fix.** A backfill is measured against what each version made of the whole row. The ledger keeps the base's rows of a window that seals with an allowed difference, and `Leeway` has all that backfills have used,
+also of a largest, smallest or latest amount. See [the design](../guarded-backfills.md).
 
-**Cost.** Such a step reads its window's totals first, and is judged again if another log's step has added to its bucket's account.
+**Cost.** Such a window takes twice the disk until it expires, and the ledger's thread writes the copy. A backfill that does not pass alone waits while either version is over 5 s behind.
+In a window from before cluster version 2 or a restore, nobody knows what is left, so a backfill must pass alone, as in release 0.5.
 
-**Still open.** What the window's own events used. Each shard would have to keep each differing row's difference when a guarded window seals, and give it to the backfill.
-Judging each backfill alone, as release 0.5 does, keeps the row within the tolerance, but gives the base some backfills that the guard allows.
-
-**Test.** `GuardedBackfillsTest.aBackfillThatPassesAloneUsesItsRowsShareToo`. For the open half, `aBackfillGetsOnlyWhatIsLeftOfItsRowsTolerance` is expected to fail.
+**Test.** `GuardedBackfillsTest.aBackfillGetsOnlyWhatIsLeftOfItsRowsTolerance` and `aBackfillThatPassesAloneUsesItsRowsShareToo`, and `GuardedRowsTest`.
+The simulator's `OneBuildBills` now computes the base's side from the events.

@@ -223,6 +223,19 @@ class DifferencesTest {
         assertThat(billed.size()).isCloseTo(right.size(), withinPercentage(5));
     }
 
+    /** Every member is spelt anew, so a period that has both versions' windows would count each twice. */
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 200"})
+    void aPlanOfRelease04ComparesMembersFromTheSecondClusterVersionOn(int clusterVersion, int forbidden) {
+        GuardTerms old = new GuardTerms(2, "v2", "v1", 5, List.of(), Map.of(), true, false);
+        Epoch epoch = new Epoch(
+                2, 0, Map.of("v2", BucketSet.ALL), Map.of(), old, null, null, clusterVersion, false, null, null);
+
+        assertThat(Differences.between(new Window(60, 0), epoch, "v1", 62, users(100, 100), users(100), 1)
+                        .forbidden())
+                .isEqualTo(forbidden);
+    }
+
     private static Epoch tolerant(int clusterVersion) {
         GuardTerms guard = new GuardTerms(2, "v2", "v1", 5, List.of());
         return new Epoch(

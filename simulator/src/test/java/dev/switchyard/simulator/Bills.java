@@ -2,6 +2,7 @@ package dev.switchyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Outcome;
@@ -120,12 +121,16 @@ final class Bills {
 
     /** The tenant's adjusted sum, once the window has sealed and is fit for an invoice. */
     BigDecimal invoice(String tenant, Window window) {
+        return new BigDecimal(adjustedTotals(tenant, window).at("/0/sum").asText());
+    }
+
+    JsonNode adjustedTotals(String tenant, Window window) {
         seal(window);
         run(30);
         ApiCall.Reply reply = answer(each -> simulation.client.call(
                 ApiCall.to("/v1/usage").with("tenant", tenant).between(window.startS(), window.endS()), each));
         assertThat(reply.isOk()).as("%s", reply).isTrue();
-        return new BigDecimal(reply.json().at("/adjusted_totals/0/sum").asText());
+        return reply.json().path("adjusted_totals");
     }
 
     void await(BooleanSupplier done) {

@@ -10,7 +10,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owner bills a guarded window's backfills, but for the rows in which it differs by more than the guard allows. */
 class GuardedBackfillsTest {
@@ -127,22 +126,37 @@ class GuardedBackfillsTest {
                 .isEqualByComparingTo("110");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "the ledger does not keep how much of a tolerance the window's own events have used",
-            withExceptions = AssertionError.class)
-    void aBackfillGetsOnlyWhatIsLeftOfItsRowsTolerance() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aBackfillGetsOnlyWhatIsLeftOfItsRowsTolerance(boolean sealed) {
         Window window = guardedWindow(Map.of("scale", "1.09", "surcharge_on", "dear"), 10);
         bills.accept(IntStream.range(0, 20)
                 .mapToObj(i -> bills.event("acme", "e", window.startS(), 5))
                 .toArray(Usage[]::new));
-        bills.done(new Command.Rollback());
-        bills.seal(window);
+        if (sealed) {
+            bills.done(new Command.Rollback());
+            bills.seal(window);
+        } else {
+            bills.run(10);
+        }
 
         bills.backfill(bills.event("acme", "dear", window.startS(), 1));
 
         assertThat(bills.invoice("acme", window))
-                .as("the base bills the backfill, since 120.09 is not within a tenth of 101")
-                .isEqualByComparingTo("110");
+                .as("120.09 is not within a tenth of 101, so the base bills the backfill, and repairs an open window")
+                .isEqualByComparingTo(sealed ? "110" : "101");
+    }
+
+    @Test
+    void aBackfillGetsWhatIsLeftInAnOpenWindowToo() {
+        Window window = guardedWindow(Map.of("scale", "1.05", "surcharge_on", "dear"), 10);
+        bills.accept(IntStream.range(0, 20)
+                .mapToObj(i -> bills.event("acme", "e", window.startS(), 100))
+                .toArray(Usage[]::new));
+        bills.run(10);
+
+        bills.backfill(bills.event("acme", "dear", window.startS(), 20));
+
+        assertThat(bills.invoice("acme", window)).isEqualByComparingTo("2131");
     }
 }

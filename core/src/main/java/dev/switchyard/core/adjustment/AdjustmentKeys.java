@@ -19,6 +19,7 @@ public final class AdjustmentKeys {
     public static final byte[] ENDED_DRAFTS = key('J');
     public static final byte[] PUBLICATION = key('M');
     public static final byte[] SPARED = key('K');
+    public static final byte[] RECOMPUTE_MARKS = key('A');
 
     // Release 0.4 wrote the first three, and the last says that they are converted.
     public static final byte[] OLDER_STALE = key('D');
@@ -59,6 +60,11 @@ public final class AdjustmentKeys {
     /** Holds a {@link Leeway}. */
     static byte[] leeway(Window window, int bucket) {
         return key('Y', window.sizeS(), window.startS(), bucket);
+    }
+
+    /** Holds a page of what a guard's base made of a sealed window. */
+    public static byte[] baseRows(Window window, int bucket, int page) {
+        return key('Z', window.sizeS(), window.startS(), bucket, page);
     }
 
     /** Holds a slice of a draft's adjustments. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The adjustments up to one position. It never changes, and any thread may read it. */
@@ -25,6 +26,17 @@ public record AdjustmentView(SortedStore store, long newest) {
     /** As the store has it now, so only for the ledger's thread. */
     public BackfillCursor cursor(int partition) {
         return BackfillCursor.decode(store.get(AdjustmentKeys.cursor(partition)));
+    }
+
+    /** By log, of at least that many. Likewise only for the ledger's thread. */
+    public List<BackfillCursor> cursors(int knownLogs) {
+        // A new log's backfills can be here before its split is. A recount that passed over that log would take them
+        // back.
+        int logs = knownLogs;
+        while (hasCursorFrom(logs)) {
+            logs *= 2;
+        }
+        return IntStream.range(0, logs).mapToObj(this::cursor).toList();
     }
 
     /** Whether this log or a later one has a cursor. Likewise only for the ledger's thread. */

@@ -1,6 +1,9 @@
 package dev.switchyard.core.adjustment;
 
+import dev.switchyard.core.rows.RowDifference;
+import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -11,9 +14,14 @@ import java.util.List;
  * What one bucket's backfills have used of a guarded window's tolerance. Without this account each could use all of it again.
  *
  * @param steps how many backfill steps have added to it, so that two logs cannot both use what is left
- * @param rows what must be added to the adjusted rows to get those that the base would have billed
+ * @param rows what must be added to the backfills' rows to get those that the base would have billed; but see {@link #holdsWhole}
  */
 public record Leeway(Window window, int bucket, long steps, Bytes rows) {
+    /** No difference leads to a largest, smallest or latest amount, so of those it has the base's own rows. */
+    public static boolean holdsWhole(RowReader row) {
+        return row.aggregate() != Aggregate.LEVEL && !RowDifference.subtracts(row.mergesAs());
+    }
+
     /** With what the next step has used. */
     Leeway plus(Leeway next) {
         RowTable sum = new RowTable();

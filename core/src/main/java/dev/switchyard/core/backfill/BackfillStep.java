@@ -7,6 +7,7 @@ import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.ledger.reply.Breach;
+import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.revision.AbsentOwners;
 import dev.switchyard.core.revision.BackfillStanding;
 import dev.switchyard.core.revision.Head;
@@ -39,6 +40,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -89,8 +91,6 @@ public final class BackfillStep {
     private boolean awaitsRecompute;
 
     private final long newestEpoch;
-    /** Until the ledger keeps that account, no backfill gets any leeway. */
-    private final boolean grantsLeeway;
 
     private final List<Leeway> leeway = new ArrayList<>();
     private Bytes finding = Bytes.EMPTY;
@@ -116,7 +116,7 @@ public final class BackfillStep {
         this.blocks = blocks;
         defined = new DefinedLevels(routing, settings);
         newestEpoch = routing.newestNumber();
-        grantsLeeway = routing.clusterVersion() >= ClusterVersion.SECOND;
+
         touched = touched(computed, standing.heads());
         this.routing = neededOf(routing, touched.keySet());
         touched.forEach((window, tenants) -> routing.at(window.startS())
@@ -306,17 +306,37 @@ public final class BackfillStep {
         Map<Window, Bytes> undecided = new TreeMap<>();
         billings.stream()
                 .filter(billing -> billing.guard != null)
-                .forEach(billing -> undecided.put(billing.window, undecided(guardedRows(billing))));
+                .forEach(billing -> undecided.put(billing.window, undecided(billing)));
         undecided.values().removeIf(Bytes::isEmpty);
         return undecided;
     }
 
     /** With those that pass alone, whose account it must read to add to it. */
-    private Bytes undecided(GuardedRows both) {
+    private Bytes undecided(Billing billing) {
+        GuardedRows both = guardedRows(billing);
         return new Encoder()
                 .putRaw(both.undecided())
-                .putRaw(grantsLeeway ? both.used(both.alone()) : Bytes.EMPTY)
+                .putRaw(keepsAccount(billing.window) ? both.used(both.alone()) : Bytes.EMPTY)
                 .bytes();
+    }
+
+    /** Where nobody has noted what a row has used, a backfill gets no leeway. */
+    private boolean keepsAccount(Window window) {
+        return routing.at(window.startS()).clusterVersion() >= ClusterVersion.SECOND;
+    }
+
+    /** A bucket with a row that cannot be judged until its window's two sides have caught up. */
+    OptionalInt waitingBucket(Map<Window, WindowSoFar> soFar) {
+        return billings.stream()
+                .filter(billing -> billing.guard != null
+                        && soFar.getOrDefault(billing.window, WindowSoFar.EMPTY)
+                                        .sides()
+                                        .certainty()
+                                == GuardedSides.Certainty.NOT_YET)
+                .map(billing -> new RowReader(guardedRows(billing).undecided()))
+                .filter(RowReader::next)
+                .mapToInt(RowReader::bucket)
+                .findFirst();
     }
 
     /** @param soFar for each window that has {@link #undecided()} rows */
@@ -353,12 +373,14 @@ public final class BackfillStep {
                     rowsOf(billing, billing.biller).encode());
         }
         GuardedRows both = guardedRows(billing);
-        GuardedRows.Verdict whole = both.onTopOf(soFar.totals(), soFar.leeway());
+        GuardedRows.Verdict whole = both.onTopOf(soFar.sides());
         if (finding.isEmpty() && whole.found().forbidden() > 0) {
             finding = Json.encode(new Breach(guard.number(), newestEpoch, whole.found()));
         }
+        boolean grantsLeeway =
+                keepsAccount(billing.window) && soFar.sides().certainty() == GuardedSides.Certainty.EXACT;
         GuardedRows.Verdict verdict = grantsLeeway ? whole : both.alone();
-        if (grantsLeeway) {
+        if (keepsAccount(billing.window)) {
             leeway.addAll(both.leewayUsed(verdict, soFar.leeway()));
         }
         Bytes billed = both.billed(verdict).encode();

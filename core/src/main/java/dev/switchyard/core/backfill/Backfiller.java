@@ -61,10 +61,7 @@ public final class Backfiller {
          */
         void compute(BackfillRun run, Consumer<List<Commit>> chunks, Consumer<OptionalInt> failed);
 
-        /**
-         * The window's adjusted totals so far, for the tenants and meters of those rows. Any that it leaves out count
-         * as 0, which makes a guard stricter.
-         */
+        /** The window's adjusted totals so far, for the tenants and meters of those rows. */
         void totals(Window window, Bytes rows, Consumer<WindowSoFar> totals, Runnable failed);
 
         /** The answer is how the partition stands afterwards. */
@@ -314,6 +311,11 @@ public final class Backfiller {
             Iterator<Map.Entry<Window, Bytes>> undecided,
             Map<Window, WindowSoFar> soFar) {
         if (!undecided.hasNext()) {
+            OptionalInt waiting = step.waitingBucket(soFar);
+            if (waiting.isPresent()) {
+                uncomputed(step, share, waiting);
+                return;
+            }
             AdjustmentList adjustments = step.finish(soFar);
             offer(share.turn, basis(share, share.turn.track, step.builds()), adjustments, step.finding());
             return;

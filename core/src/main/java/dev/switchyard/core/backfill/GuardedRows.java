@@ -3,12 +3,13 @@ package dev.switchyard.core.backfill;
 import dev.switchyard.core.adjustment.Leeway;
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.reply.Differences;
+import dev.switchyard.core.ledger.reply.GuardedSides;
+import dev.switchyard.core.ledger.reply.OtherMembers;
 import dev.switchyard.core.rows.RowDifference;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
-import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
@@ -46,16 +47,16 @@ public final class GuardedRows {
         this.epoch = epoch;
         this.own = own;
         this.base = base;
-        alone = compare(window, epoch, own, base);
+        alone = compare(own, base, new OtherMembers());
     }
 
     /** As if the window had no other events. */
-    Verdict alone() {
+    public Verdict alone() {
         return alone;
     }
 
     /** Both sides of the rows whose verdict depends on their totals. */
-    Bytes undecided() {
+    public Bytes undecided() {
         Encoder out = new Encoder();
         if (Objects.requireNonNull(epoch.guard()).allowsShares()) {
             out.putRaw(RowReader.rowsWhere(alone.ofBase, own.encode()));
@@ -67,23 +68,20 @@ public final class GuardedRows {
     /**
      * A tolerance is a share of a whole row, of which a backfill may be a tiny part.
      *
-     * @param totals the window's adjusted rows without these events; at least the {@link #undecided} ones
-     * @param leeway what earlier backfills have used
+     * @param soFar without these events; at least the {@link #undecided} rows
      */
-    public Verdict onTopOf(Bytes totals, List<Leeway> leeway) {
+    public Verdict onTopOf(GuardedSides soFar) {
         if (undecided().isEmpty()) {
             return alone;
         }
         // A largest amount that the total hides must not pass for equal where no share is allowed.
         GuardTerms guard = Objects.requireNonNull(epoch.guard());
-        Bytes measure = RowReader.rowsWhere(
-                row -> guard.tolerancePercent() > 0 || guard.bounds().containsKey(row.meter()), totals);
+        Predicate<RowReader> byShare =
+                row -> guard.tolerancePercent() > 0 || guard.bounds().containsKey(row.meter());
         return compare(
-                window,
-                epoch,
-                disputed(Stream.of(measure, own.encode())),
-                disputed(Stream.concat(
-                        Stream.of(measure, base.encode()), leeway.stream().map(Leeway::rows))));
+                disputed(RowReader.rowsWhere(byShare, soFar.own()), own),
+                disputed(RowReader.rowsWhere(byShare, soFar.base()), base),
+                soFar.rest());
     }
 
     /** The rows that count. */
@@ -93,18 +91,19 @@ public final class GuardedRows {
         return billed;
     }
 
-    /** What the base would add to the owner's rows that pass by a share. A sum uses its share though it passes alone. */
+    /** What these events add to their {@link Leeway}. A row uses its share though it passes alone. */
     Bytes used(Verdict verdict) {
         GuardTerms guard = Objects.requireNonNull(epoch.guard());
         if (!guard.allowsShares()) {
             return Bytes.EMPTY;
         }
-        Predicate<RowReader> passed = alone.ofBase
-                .or(row ->
-                        row.aggregate() == Aggregate.SUM && !guard.expectDiff().contains(row.meter()))
-                .and(verdict.ofBase.negate())
-                .and(row -> RowDifference.subtracts(row.mergesAs()));
-        return RowDifference.between(only(passed, own), only(passed, base));
+        Predicate<RowReader> judged = row -> !guard.expectDiff().contains(row.meter());
+        Predicate<RowReader> passed =
+                judged.and(verdict.ofBase.negate()).and(row -> RowDifference.subtracts(row.mergesAs()));
+        return new Encoder()
+                .putRaw(RowDifference.between(only(passed, own), only(passed, base)))
+                .putRaw(RowReader.rowsWhere(judged.and(Leeway::holdsWhole), base.encode()))
+                .bytes();
     }
 
     /** @param before of every bucket that has {@link #used} rows */
@@ -123,9 +122,9 @@ public final class GuardedRows {
                 .toList();
     }
 
-    private RowTable disputed(Stream<Bytes> blocks) {
+    private RowTable disputed(Bytes soFar, RowTable added) {
         RowTable sum = new RowTable();
-        blocks.forEach(block -> sum.addAll(RowReader.rowsWhere(alone.ofBase, block)));
+        Stream.of(soFar, added.encode()).forEach(block -> sum.addAll(RowReader.rowsWhere(alone.ofBase, block)));
         return only(row -> !row.state().isEmpty(), sum);
     }
 
@@ -135,9 +134,9 @@ public final class GuardedRows {
         return some;
     }
 
-    private static Verdict compare(Window window, Epoch epoch, RowTable own, RowTable base) {
+    private Verdict compare(RowTable ofOwner, RowTable ofBase, OtherMembers rest) {
         Set<ByteBuffer> forbidden = new HashSet<>();
-        Comparison found = Differences.underGuard(window, epoch, own, base, forbidden::add);
+        Comparison found = Differences.underGuard(window, epoch, ofOwner, ofBase, rest, forbidden::add);
         return new Verdict(
                 row -> !forbidden.isEmpty() && forbidden.contains(Differences.judgedAs(row.tenant(), row.key())),
                 found);

@@ -65,6 +65,9 @@ public sealed interface Change {
      */
     record Replace(long revision, String version, Map<String, Long> sealedS, long logAfterS) implements Change {}
 
+    /** The ledger has no more backfills for these kept builds to mend. */
+    record Mended(List<String> keptIds) implements Change {}
+
     /** Workers have loaded a new build, or cannot. */
     record Loaded(
             String version,

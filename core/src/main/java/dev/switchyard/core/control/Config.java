@@ -158,6 +158,11 @@ public record Config(
         return new Config(revision + 1, versions, ramp, retention, tokens, lateUses, kept, past, lastBackups);
     }
 
+    Config withoutKept(List<String> ids) {
+        Map<String, Build> kept = new TreeMap<>(keptBuilds);
+        return kept.keySet().removeAll(ids) ? holding(versions, tokens, kept).revised() : this;
+    }
+
     Config withPast(Past changed) {
         return new Config(revision + 1, versions, ramp, retention, tokens, lateUses, keptBuilds, changed, lastBackups);
     }

@@ -3,6 +3,7 @@ package dev.switchyard.core.control;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Window;
@@ -10,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -118,10 +121,29 @@ final class RecomputeRules {
         }
         LedgerOrder order = withReach(hold, replace).replacement(state.timeS(), replace.sealedS());
         long epoch = give(order.sparingBackfills());
+        keepMenders(order, epoch);
         String detail = hold.repairsOnly()
                 ? "%s's windows of the earlier ramp now have %s's rows".formatted(hold.version(), hold.like())
                 : "%s's unsealed windows now have the rows of build %s".formatted(hold.version(), hold.build());
         state.note(actor, "recomputed", detail, epoch);
+    }
+
+    /** Backfills are mended only once their window has sealed, and a plain patch until then must not bill them again. */
+    private void keepMenders(LedgerOrder order, long epoch) {
+        Routing routing = state.timeline.routing();
+        if (routing.clusterVersion() < ClusterVersion.SECOND) {
+            return;
+        }
+        Set<String> bases = routing.epochs().stream()
+                .flatMap(each -> Stream.ofNullable(each.guard()))
+                .filter(terms -> terms.candidate().equals(order.version()))
+                .map(GuardTerms::base)
+                .collect(Collectors.toSet());
+        state.config.builds().forEach((version, build) -> {
+            if (version.equals(order.version()) || version.equals(order.like()) || bases.contains(version)) {
+                state.config = state.config.withKept(Build.mendingId(version, epoch), build);
+            }
+        });
     }
 
     /** A hold of a release up to 0.3 has no reach, and without one its windows' backfills would stay as they are. */

@@ -90,6 +90,8 @@ final class Rules {
             new RecomputeRules(state, ControlState.GUARD).repair(repair);
         } else if (change instanceof Change.Replace replace && replace.revision() == state.config.revision()) {
             new RecomputeRules(state, "(cluster)").replace(replace);
+        } else if (change instanceof Change.Mended mended) {
+            state.config = state.config.withoutKept(mended.keptIds());
         } else if (change instanceof Change.Loaded loaded) {
             new VersionRules(state, "(cluster)").loaded(loaded);
         } else if (change instanceof Change.FoundingLevels founding) {

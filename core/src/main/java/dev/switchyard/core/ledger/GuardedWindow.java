@@ -3,6 +3,7 @@ package dev.switchyard.core.ledger;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.reply.Differences;
+import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.ledger.table.Later;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
@@ -14,6 +15,8 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
@@ -189,6 +192,23 @@ final class GuardedWindow {
         return Differences.between(window, epoch, terms.base(), 0, rows, base.rows(), 1)
                         .forbidden()
                 == 0;
+    }
+
+    /** Takes the two sides as they are now, for any thread to read. Null if one lacks commits that the other has. */
+    @Nullable
+    Supplier<GuardedSides> sides(long bothS, Bytes wanted) {
+        RunSet own = Objects.requireNonNullElse(candidate, base).rows();
+        RunSet ofBase = base.rows();
+        return bothS < known.foldedS
+                ? null
+                : () -> GuardedSides.of(GuardedSides.Certainty.EXACT, own::pages, ofBase::pages, wanted);
+    }
+
+    /** Once it has sealed. */
+    void leaveTo(BaseRows history) {
+        if (candidate != null && terms.allowsShares() && epoch.clusterVersion() >= ClusterVersion.SECOND) {
+            history.put(window, base.rows());
+        }
     }
 
     /** The last comparison, if it found more than is allowed. */

@@ -2,12 +2,14 @@ package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.ledger.reply.Breach;
 import dev.switchyard.core.ledger.reply.Comparison;
+import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -31,15 +34,20 @@ final class GuardedWindows {
     /** Commits wait this long for the other side's. Each tick that waits costs two tables. */
     private static final long PAIRING_S = 20;
 
+    /** A backfill is not measured against sides that are further behind. */
+    private static final long MOST_LAG_S = 5;
+
     private final Settings settings;
     private final Progress progress;
     private final RowSpace space;
     private final Findings findings;
+    private final BaseRows baseRows;
     private final TreeMap<Window, GuardedWindow> windows = new TreeMap<>();
     /** The guards that have windows to clear, or may get some. */
     private final Map<Long, GuardTerms> guards = new TreeMap<>();
 
-    GuardedWindows(Settings settings, Progress progress, RowSpace space, Findings findings) {
+    GuardedWindows(Settings settings, Progress progress, RowSpace space, Findings findings, BaseRows baseRows) {
+        this.baseRows = baseRows;
         this.settings = settings;
         this.progress = progress;
         this.space = space;
@@ -82,6 +90,24 @@ final class GuardedWindows {
         return guarded ? open(window) : null;
     }
 
+    /** Of a window that is not sealed. Null while either side is behind, and if its guard is gone. */
+    @Nullable
+    Supplier<GuardedSides> sides(Window window, GuardTerms terms, Bytes wanted) {
+        if (!guards.containsKey(terms.number())
+                || bothS(terms) < Math.min(settings.sealsAtS(window), progress.timeS() - MOST_LAG_S)) {
+            return null;
+        }
+        GuardedWindow guarded = windows.get(window);
+        return guarded == null
+                ? () -> GuardedSides.none(GuardedSides.Certainty.EXACT)
+                : guarded.sides(bothS(terms), wanted);
+    }
+
+    /** The tick through which both sides have committed. */
+    private long bothS(GuardTerms terms) {
+        return Math.min(progress.lowestHereS(terms.baseLane()), progress.lowestHereS(Lane.owner(terms.candidate())));
+    }
+
     Set<Window> windows() {
         return windows.keySet();
     }
@@ -98,6 +124,7 @@ final class GuardedWindows {
 
     /** The lanes of its guards go, so that nothing waits for them and they hold no log. */
     void waive(String candidate) {
+        discardIf(each -> each.terms.candidate().equals(candidate));
         Set<Long> numbers = progress.lanes().keySet().stream()
                 .filter(lane ->
                         lane.role() == Lane.Role.CLEARANCE && lane.version().equals(candidate))
@@ -105,7 +132,6 @@ final class GuardedWindows {
                 .collect(Collectors.toSet());
         progress.removeLanes(lane -> numbers.contains(lane.number()));
         guards.keySet().removeAll(numbers);
-        discardIf(each -> each.terms.candidate().equals(candidate));
     }
 
     /**
@@ -127,8 +153,7 @@ final class GuardedWindows {
 
     /** Returns the tick through which the guard's windows may seal. */
     private long check(GuardTerms terms, long foldableS) {
-        long bothS =
-                Math.min(progress.lowestHereS(terms.baseLane()), progress.lowestHereS(Lane.owner(terms.candidate())));
+        long bothS = bothS(terms);
         long clearedS = bothS;
         for (GuardedWindow each : windows.values()) {
             if (each.terms.number() == terms.number()) {
@@ -168,6 +193,10 @@ final class GuardedWindows {
         for (Iterator<GuardedWindow> all = windows.values().iterator(); all.hasNext(); ) {
             GuardedWindow each = all.next();
             if (done.test(each)) {
+                // A shard may hear of a waiver before it hears that the root has sealed a window.
+                if (progress.isSealed(each.window) || isCleared(each)) {
+                    each.leaveTo(baseRows);
+                }
                 each.discard();
                 all.remove();
             }

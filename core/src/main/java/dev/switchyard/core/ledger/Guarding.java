@@ -1,22 +1,27 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.ledger.reply.Breach;
+import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
 import dev.switchyard.core.revision.ReplacementEnd;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** All that a group of the ledger does to keep a bad version's rows from sealing: it compares them, and replaces them. */
 final class Guarding {
@@ -32,9 +37,9 @@ final class Guarding {
     /** On the root, by shard. */
     private final Map<Integer, List<Breach>> reported = new TreeMap<>();
 
-    Guarding(Settings settings, Progress progress, RowSpace space, WindowBook book) {
+    Guarding(Settings settings, Progress progress, RowSpace space, WindowBook book, BaseRows baseRows) {
         this.progress = progress;
-        guarded = new GuardedWindows(settings, progress, space, findings);
+        guarded = new GuardedWindows(settings, progress, space, findings, baseRows);
         replacements = new Replacements(settings, progress, space, book, guarded);
     }
 
@@ -68,6 +73,23 @@ final class Guarding {
 
     OptionalLong recomputedThroughS(String version) {
         return replacements.gatheredThroughS(version);
+    }
+
+    /** It does so until the entry after the one that seals it. */
+    boolean holds(Window window) {
+        return guarded.windows().contains(window);
+    }
+
+    /** Of a window that is not sealed, or that it holds. Any thread may get them. */
+    Supplier<GuardedSides> sides(Window window, Bytes wanted) {
+        GuardTerms terms = progress.hasOpened(window)
+                ? progress.routing().at(window.startS()).guard()
+                : null;
+        long replacedS = terms == null ? -1 : replacements.replacedThroughS(terms.candidate());
+        boolean isBeingReplaced = replacedS >= 0 && replacedS != Long.MAX_VALUE;
+        return Objects.requireNonNullElse(
+                terms == null || isBeingReplaced ? null : guarded.sides(window, terms, wanted),
+                () -> GuardedSides.none(GuardedSides.Certainty.NOT_YET));
     }
 
     /** Takes any lane's rows for one window. */

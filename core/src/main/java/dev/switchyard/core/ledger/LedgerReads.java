@@ -7,6 +7,7 @@ import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.invoice.Obstacles;
 import dev.switchyard.core.ledger.reply.AsOf;
+import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.LedgerVitals;
 import dev.switchyard.core.ledger.reply.Origin;
@@ -26,6 +27,7 @@ import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.revision.Order;
+import dev.switchyard.core.revision.RecomputeMark;
 import dev.switchyard.core.revision.RevisionBook;
 import dev.switchyard.core.revision.Tenants;
 import dev.switchyard.core.revision.Unfinished;
@@ -33,6 +35,7 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
@@ -161,6 +164,18 @@ public final class LedgerReads {
         return found;
     }
 
+    /** Of a guarded window, for the series of those rows, which this group must hold. Any thread may get them. */
+    public Supplier<GuardedSides> sidesLater(Window window, Bytes wanted) {
+        if (!book.isSealed(window)) {
+            return guarding.sides(window, wanted);
+        }
+        boolean exact = restoration.eraOf(window) == null
+                && progress.routing().at(window.startS()).clusterVersion() >= ClusterVersion.SECOND;
+        return exact && guarding.holds(window)
+                ? guarding.sides(window, wanted)
+                : () -> archive.sides(window, wanted, exact);
+    }
+
     /** The root's answer to a shard. */
     public ShardReportReply standing(int shard) {
         return rootDesk.standing(shard);
@@ -257,15 +272,9 @@ public final class LedgerReads {
 
     public Cut corrections() {
         AdjustmentView view = adjustments();
-        // A new log's backfills can be here before its split is. A recount that passed over that log would take them
-        // back.
-        int logs = logs();
-        while (view.hasCursorFrom(logs)) {
-            logs *= 2;
-        }
         return new Cut(
                 view.newest(),
-                IntStream.range(0, logs).mapToObj(view::cursor).toList(),
+                view.cursors(logs()),
                 heads(),
                 revisions.unfinished(),
                 dueOrders(),
@@ -273,7 +282,8 @@ public final class LedgerReads {
                 revisions.endedDrafts(),
                 leastBuilds(),
                 epoch(),
-                restoration.inheritedPosition());
+                restoration.inheritedPosition(),
+                RecomputeMark.of(revisions.unfinished().toMend(), view.store()));
     }
 
     /** It looks at only those windows that are overdue or recent. */

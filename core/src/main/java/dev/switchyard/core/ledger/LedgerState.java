@@ -83,7 +83,7 @@ public final class LedgerState {
         restoration = new Restoration(settings, progress, awaitsRestore);
         book = new WindowBook(settings, progress, archive, restoration, space);
         shadows = new Shadows(settings, progress.isRoot(), space);
-        guarding = new Guarding(settings, progress, space, book);
+        guarding = new Guarding(settings, progress, space, book, archive.baseRows());
         rootDesk = new ShardReportMerger(progress, book, shadows, archive, guarding);
         revisions = new RevisionBook(
                 settings,

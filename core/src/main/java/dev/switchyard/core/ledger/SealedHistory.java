@@ -4,6 +4,7 @@ import dev.switchyard.core.adjustment.AdjustmentKeys;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.backup.KeptWindows;
+import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The sealed windows that retention has kept. The ledger's thread changes it, and any thread may read it. */
@@ -73,6 +75,23 @@ final class SealedHistory {
             store.adjustments().put(AdjustmentKeys.SPARED, Json.encode(kept.spared()));
         }
         kept.expired(first.sizeS()).forEach(store::drop);
+        baseRows().dropBefore(first);
+    }
+
+    BaseRows baseRows() {
+        return new BaseRows(store.adjustments());
+    }
+
+    /** @param exact whether the base's rows were stored if they differed */
+    GuardedSides sides(Window window, Bytes wanted, boolean exact) {
+        Function<BucketSet, Source<Page>> own =
+                header(window, false) == null ? buckets -> Source.empty() : store.rows(window)::pages;
+        GuardedSides found = GuardedSides.of(
+                exact ? GuardedSides.Certainty.EXACT : GuardedSides.Certainty.ROUGH,
+                own,
+                baseRows().of(window).orElse(own),
+                wanted);
+        return window.startS() < kept.fromS(window.sizeS()) ? GuardedSides.none(GuardedSides.Certainty.ROUGH) : found;
     }
 
     boolean isExpired(Window window) {

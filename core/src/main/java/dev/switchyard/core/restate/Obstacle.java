@@ -4,6 +4,9 @@ package dev.switchyard.core.restate;
 public final class Obstacle extends RuntimeException {
     private static final long serialVersionUID = 1;
 
+    /** A log's leader says this of a replay, and only its words arrive. */
+    public static final String JOB_FAILS = "the job fails on event ";
+
     private final boolean refusal;
 
     private Obstacle(String message, boolean refusal) {
@@ -23,5 +26,9 @@ public final class Obstacle extends RuntimeException {
 
     public boolean isRefusal() {
         return refusal;
+    }
+
+    boolean isFailureOfJob() {
+        return refusal && String.valueOf(getMessage()).contains(JOB_FAILS);
     }
 }

@@ -4,12 +4,14 @@ import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.backfill.GuardedRows;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
+import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.Flaw;
+import dev.switchyard.core.revision.RecomputeMark;
 import dev.switchyard.core.rows.RowDifference;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowShare;
@@ -22,6 +24,7 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -40,6 +43,7 @@ import java.util.function.ObjIntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +72,7 @@ final class Recount {
     private final boolean onlyBackfills;
     private final Predicate<RowReader> included;
     private @Nullable Build base;
+    private @Nullable RecomputeMark mark;
     private final Map<Window, Origin> origins = new HashMap<>();
     private final Set<Window> restored = new HashSet<>();
     private final Set<Window> incomplete = new HashSet<>();
@@ -100,8 +105,17 @@ final class Recount {
         return this;
     }
 
-    /** By version, the ids of the builds that compute it. */
+    /** Leaves the backfills after a recompute as they are. Null means none. */
+    Recount upTo(@Nullable RecomputeMark recompute) {
+        mark = recompute;
+        return this;
+    }
+
+    /** By version, the ids of the builds that compute it, and that no patch may have replaced. */
     Map<String, String> builds() {
+        if (mark != null) {
+            return Map.of();
+        }
         return base == null
                 ? Map.of(version, build.id())
                 : Map.of(version, build.id(), Build.versionOf(base.id()), base.id());
@@ -245,12 +259,17 @@ final class Recount {
                 Predicate<RowReader> byBase = row -> false;
                 if (base != null) {
                     GuardedRows both = guardedRows(window, piece, billed, ofBase.of(window));
-                    GuardedRows.Verdict verdict =
-                            both.onTopOf(adjusted(kept, blocks, inherited).encode(), List.of());
+                    GuardedRows.Verdict verdict = hasInherited(blocks, inherited) ? both.alone() : judge(window, both);
                     billed = both.billed(verdict);
                     byBase = verdict.ofBase();
                 }
                 RowTable wanted = wanted(kept, blocks, inherited, billed);
+                if (mark != null) {
+                    long position = mark.position();
+                    blocks.stream()
+                            .filter(block -> block.position() > position && !block.restated())
+                            .forEach(block -> wanted.addAll(block.rows()));
+                }
                 Bytes changed = RowReader.rowsWhere(included, RowDifference.between(adjusted, wanted));
                 if (piece.rows.cutsMeters() && piece.rows.distinctMeters() == null) {
                     changed = withoutMembers(changed, found.cutMeters);
@@ -269,6 +288,19 @@ final class Recount {
             }
         }
         return found;
+    }
+
+    /** Backfills get what is left of their rows' shares, if that is known. */
+    private GuardedRows.Verdict judge(Window window, GuardedRows both) {
+        if (node.timeline().routing().at(window.startS()).clusterVersion() < ClusterVersion.SECOND) {
+            return both.alone();
+        }
+        GuardedSides sides = node.guardedSides(window, both.undecided());
+        return switch (sides.certainty()) {
+            case EXACT -> both.onTopOf(sides);
+            case ROUGH -> both.alone();
+            case NOT_YET -> throw Obstacle.unsure("a shard of the ledger has yet to seal " + window);
+        };
     }
 
     /** Some of a distinct row's members say nothing certain of the whole. */
@@ -378,7 +410,8 @@ final class Recount {
         return node.startReplay(
                 name,
                 code,
-                cut.cursors().stream()
+                IntStream.range(0, cut.cursors().size())
+                        .mapToObj(log -> mark == null ? cut.cursors().get(log) : mark.cursorOf(log))
                         .map(cursor -> new Task.Scope(piece.span, piece.buckets, cursor, onlyBackfills))
                         .toList(),
                 piece.rows);

@@ -3,6 +3,7 @@ package dev.switchyard.core.restate;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
+import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.revision.Cut;
@@ -70,6 +71,9 @@ public interface RestateHost {
 
     /** The ledger may leave it out. Returns how things stand afterwards. */
     Cut revise(Revise step);
+
+    /** Of a guarded window, for the series of those rows. It needs the second cluster version. */
+    GuardedSides guardedSides(Window window, Bytes rows);
 
     AdjustmentSpan.Page firstPage(AdjustmentSpan span);
 

@@ -1,9 +1,11 @@
 package dev.switchyard.core.revision;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.worker.Build;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param leastBuilds by patched version, the oldest build whose adjustments are taken
  * @param epoch the ledger's newest
  * @param inheritedPosition the adjustments up to it came from a backup
+ * @param marks of the recomputes that have orders, from the second cluster version on
  */
 public record Cut(
         long newest,
@@ -29,7 +32,11 @@ public record Cut(
         List<Ended> ended,
         Map<String, String> leastBuilds,
         long epoch,
-        long inheritedPosition) {
+        long inheritedPosition,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RecomputeMark> marks) {
+    public Cut {
+        marks = Objects.requireNonNullElse(marks, List.of());
+    }
 
     /** @param adjustments how many it published; null if it did not take effect */
     public record Ended(long draft, @Nullable Long adjustments) {}

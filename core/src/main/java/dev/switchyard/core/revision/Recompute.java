@@ -8,8 +8,12 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +40,20 @@ public record Recompute(
         Share(String version, Predicate<String> meters) {
             this(version, meters, null);
         }
+    }
+
+    /** By version, the builds that ran at the recompute, where control has kept them and they are not in doubt. */
+    public Map<String, Build> buildsThen(Map<String, Build> deployed, Map<String, Build> kept, Routing routing) {
+        Set<String> doubted = routing.epochs().stream()
+                .flatMap(each -> Stream.ofNullable(each.order()))
+                .filter(order -> order.kind() == LedgerOrder.Kind.DOUBT)
+                .map(LedgerOrder::build)
+                .collect(Collectors.toSet());
+        Map<String, Build> then = new TreeMap<>(deployed);
+        then.replaceAll((name, present) -> Optional.ofNullable(kept.get(Build.mendingId(name, epoch)))
+                .filter(old -> !doubted.contains(old.id()))
+                .orElse(present));
+        return then;
     }
 
     /**

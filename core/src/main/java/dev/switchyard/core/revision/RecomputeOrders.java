@@ -10,6 +10,7 @@ import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -42,6 +43,12 @@ record RecomputeOrders(AdjustmentView view, Revisions revisions, Routing routing
                 revisions.add(Order.ofRecompute(window, buckets, recompute));
             }
         });
+        List<Order> toMend = revisions.unfinished().toMend();
+        if (epoch.clusterVersion() >= ClusterVersion.SECOND
+                && toMend.stream().anyMatch(order -> recompute.equals(order.recompute()))) {
+            new RecomputeMark(recompute, view.newest(), view.cursors(routing.logs(settings)))
+                    .store(toMend, view.store());
+        }
     }
 
     /** Until now it was not known whether the windows get those rows, so the orders of both outcomes have stood. */

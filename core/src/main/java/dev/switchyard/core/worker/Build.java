@@ -3,6 +3,7 @@ package dev.switchyard.core.worker;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.protocol.Bytes;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ public record Build(String id, @Nullable String jarSha256, Map<String, String> s
     public static final long HANDOVER_MS = 25_000;
 
     private static final String BEFORE_REVISION = "-b";
+    private static final String MENDING = "+mending";
 
     public static String id(String version, long revision) {
         return version + BEFORE_REVISION + revision;
@@ -43,6 +45,17 @@ public record Build(String id, @Nullable String jarSha256, Map<String, String> s
     /** Stands for an owner's build whose successor lacks one of its levels. Control keeps that too. */
     public static String replacedId(String id) {
         return lastId(versionOf(id)) + BEFORE_REVISION + revision(id);
+    }
+
+    /** Stands for the build that a version had at the recompute of that epoch. Control keeps that until its backfills are mended. */
+    public static String mendingId(String version, long epoch) {
+        return version + MENDING + epoch;
+    }
+
+    /** Empty unless it is a {@link #mendingId}. */
+    public static OptionalLong mendedEpoch(String id) {
+        int at = id.indexOf(MENDING);
+        return at < 0 ? OptionalLong.empty() : OptionalLong.of(Long.parseLong(id.substring(at + MENDING.length())));
     }
 
     /** Whether it is the stock job with no setting, which reads only each event's series, time and amount. */

@@ -3,6 +3,7 @@ package dev.switchyard.server.audit;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
+import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.restate.Obstacle;
@@ -193,6 +194,11 @@ public final class RemoteRestating implements RestateHost {
         return await(ledger.read(first, count, rows, new Sink(limitBytes, blocks))).stream()
                 .map(WindowRead::rows)
                 .toList();
+    }
+
+    @Override
+    public GuardedSides guardedSides(Window window, Bytes rows) {
+        return await(ledger.guardedSides(window, rows));
     }
 
     @Override

@@ -3,6 +3,7 @@ package dev.switchyard.server.ledger;
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
+import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
@@ -12,6 +13,7 @@ import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
 import java.time.Duration;
@@ -29,6 +31,9 @@ public interface LedgerClient {
 
     /** Any number of rows, of consecutive windows. If there are several, their headers may lack the ticks of amendments. */
     CompletableFuture<List<WindowRead>> read(Window first, int count, Selection rows, RowSink sink);
+
+    /** Of a guarded window, for the series of those rows. It needs the second cluster version. */
+    CompletableFuture<GuardedSides> guardedSides(Window window, Bytes rows);
 
     /** The span's first page. */
     CompletableFuture<AdjustmentSpan.Page> adjustmentsOf(AdjustmentSpan span);

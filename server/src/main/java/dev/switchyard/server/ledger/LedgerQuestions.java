@@ -5,6 +5,7 @@ import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.ledger.Quick;
 import dev.switchyard.core.ledger.ShardReport;
+import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowScan;
 import dev.switchyard.core.level.LevelQuery;
@@ -56,6 +57,7 @@ public final class LedgerQuestions {
         serve(peerPort, LedgerWire.CHANGES, in -> changes(in.getJson(ChangesQuery.class)));
         serve(peerPort, LedgerWire.OWNERS, in -> owners(in.getJson(Window.class)));
         serve(peerPort, LedgerWire.LEVELS, in -> levels(in.getJson(LevelQuery.class)));
+        serve(peerPort, LedgerWire.GUARDED_SIDES, in -> sides(in.getJson(Window.class), in.getBytes()));
         serve(peerPort, LedgerWire.TRAFFIC, in -> json(LedgerReads::traffic));
         serve(peerPort, LedgerWire.SUMMARY, in -> json(LedgerReads::summary));
         serve(
@@ -101,6 +103,16 @@ public final class LedgerQuestions {
         return Quick.onlyIf(
                 rows.size() <= MOST_QUICK_WINDOWS && rows.stream().allMatch(each -> each instanceof Quick),
                 () -> pages.page(WindowItems.of(owners, summed ? WindowSums.inLast(rows) : rows), manyPages));
+    }
+
+    private static Question sides(Window window, Bytes wanted) {
+        return Question.inTwoParts(
+                        reads -> {
+                            Supplier<GuardedSides> sides = reads.sidesLater(window, wanted);
+                            return () -> sides.get().encode();
+                        },
+                        Readers::bulk)
+                .after(null);
     }
 
     private Question nextPage(long ticket) {

@@ -53,6 +53,9 @@ final class LedgerWire {
     static final int TICK_AFTER = 95;
     static final int LEVELS = 187;
 
+    /** It needs the second cluster version. */
+    static final int GUARDED_SIDES = 231;
+
     record WindowsQuery(Window first, int count, Selection rows, long waitMs, boolean manyPages, boolean summed) {
         /** Not as JSON, which would be a tenth of a tenant's read. */
         void write(Encoder out) {

@@ -8,6 +8,7 @@ import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.ledger.ShardReport;
 import dev.switchyard.core.ledger.ShardReportReply;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
+import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowHeader;
@@ -17,8 +18,11 @@ import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.rows.Commit;
+import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Partitioner;
@@ -32,7 +36,9 @@ import dev.switchyard.transport.GroupCaller;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -90,6 +96,23 @@ public final class RemoteLedger implements LedgerClient {
     @Override
     public CompletableFuture<List<WindowRead>> read(Window first, int count, Selection rows, RowSink sink) {
         return fetch(rows, sink).of(first, count, 0);
+    }
+
+    @Override
+    public CompletableFuture<GuardedSides> guardedSides(Window window, Bytes rows) {
+        Map<GroupId, Encoder> byHolder = new LinkedHashMap<>();
+        for (RowReader row = new RowReader(rows); row.next(); ) {
+            row.copyTo(byHolder.computeIfAbsent(settings.ledgerOf(row.bucket()), first -> new Encoder()));
+        }
+        return byHolder.entrySet().stream()
+                .map(some -> calls.call(
+                        some.getKey(),
+                        LedgerWire.GUARDED_SIDES,
+                        out -> out.putJson(window).putBytes(some.getValue().bytes()),
+                        GuardedSides::decode))
+                .reduce(
+                        CompletableFuture.completedFuture(GuardedSides.none(GuardedSides.Certainty.EXACT)),
+                        (some, others) -> some.thenCombine(others, GuardedSides::and));
     }
 
     private WindowFetch fetch(Selection rows, RowSink sink) {

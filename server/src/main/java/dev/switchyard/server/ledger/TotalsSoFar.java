@@ -1,8 +1,10 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.Leeway;
 import dev.switchyard.core.backfill.WindowSoFar;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
+import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.rows.RowReader;
@@ -11,6 +13,7 @@ import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -29,15 +32,22 @@ public final class TotalsSoFar implements RowSink {
     private final Set<Long> meters = new HashSet<>();
     private final RowTable backfilled = new RowTable();
     private final RowTable totals = new RowTable();
+    /** The backfills alone, as the base would have billed them. */
+    private final RowTable ofBase = new RowTable();
+
     private final List<Leeway> leeway = new ArrayList<>();
 
     private TotalsSoFar(LedgerClient ledger) {
         this.ledger = ledger;
     }
 
-    /** For the tenants and meters of those rows. A window that is pending has what its final smallest windows have. */
+    /**
+     * For the tenants and meters of those rows.
+     *
+     * @param exact false before the second cluster version. The owner's rows then stand for the base's, and a pending window has those of its final parts.
+     */
     public static CompletableFuture<WindowSoFar> read(
-            LedgerClient ledger, long smallestS, Window window, Bytes rows, boolean withLeeway) {
+            LedgerClient ledger, long smallestS, Window window, Bytes rows, boolean exact) {
         TotalsSoFar sink = new TotalsSoFar(ledger);
         sink.backfilled.addAll(rows);
         BitSet buckets = new BitSet();
@@ -46,39 +56,67 @@ public final class TotalsSoFar implements RowSink {
             buckets.set(row.bucket());
         }
         Selection wanted = new Selection(null, BucketSet.of(buckets.stream()));
+        AdjustmentSpan all = new AdjustmentSpan(window, window.endS(), wanted, Long.MAX_VALUE, null);
+        if (exact) {
+            // The account comes first, so that the ledger refuses a step which has seen only a part of another.
+            return ledger.adjustmentsOf(new AdjustmentSpan(window, window.startS(), wanted, Long.MAX_VALUE, null, true))
+                    .thenAccept(page -> sink.leeway.addAll(page.leeway()))
+                    .thenCompose(read -> sink.adjust(all))
+                    .thenCompose(read -> sink.withBothSides(window, rows));
+        }
+
         Window first = new Window(smallestS, window.startS());
         return ledger.read(window, 1, wanted, sink)
                 .thenCompose(reads -> isPending(reads.get(0).rows()) && !first.equals(window)
                         ? ledger.read(first, (int) (window.sizeS() / smallestS), wanted, sink)
                         : CompletableFuture.completedFuture(reads))
-                .thenCompose(reads -> sink.adjust(
-                        new AdjustmentSpan(window, window.endS(), wanted, Long.MAX_VALUE, null, withLeeway)));
+                .thenCompose(reads -> sink.adjust(all))
+                .thenApply(read -> sink.totals.encode())
+                .thenApply(totals -> new WindowSoFar(
+                        GuardedSides.none(GuardedSides.Certainty.ROUGH).plus(totals, totals), List.of()));
+    }
+
+    private CompletableFuture<WindowSoFar> withBothSides(Window window, Bytes rows) {
+        leeway.forEach(used -> ofBase.addAll(RowReader.rowsWhere(this::isWanted, used.rows())));
+        Bytes own = totals.encode();
+        Bytes base = ofBase.encode();
+        return ledger.guardedSides(
+                        window,
+                        new Encoder().putRaw(rows).putRaw(own).putRaw(base).bytes())
+                .thenApply(sides -> new WindowSoFar(sides.plus(own, base), leeway));
     }
 
     private static boolean isPending(WindowRows read) {
         return read.header() == null && !read.expired();
     }
 
-    private CompletableFuture<WindowSoFar> adjust(@Nullable AdjustmentSpan left) {
+    private CompletableFuture<Void> adjust(@Nullable AdjustmentSpan left) {
         return left == null
-                ? CompletableFuture.completedFuture(new WindowSoFar(totals.encode(), leeway))
+                ? CompletableFuture.completedFuture(null)
                 : ledger.adjustmentsOf(left).thenCompose(page -> {
-                    page.blocks().forEach(block -> add(0, block.rows()));
-                    leeway.addAll(page.leeway());
+                    page.blocks().forEach(this::add);
                     return adjust(left.after(page));
                 });
     }
 
+    /** A mend changes only the owner's side. */
+    private void add(AdjustmentBlock block) {
+        add(0, block.rows());
+        if (!block.restated()) {
+            ofBase.addAll(RowReader.rowsWhere(row -> totals.hasSeriesOf(row) && !Leeway.holdsWhole(row), block.rows()));
+        }
+    }
+
     @Override
     public void add(int window, Bytes block) {
-        for (RowReader row = new RowReader(block); row.next(); ) {
-            boolean isFellowMember = row.aggregate() == Aggregate.DISTINCT && meters.contains(RowShare.meterOf(row));
-            if (backfilled.hasSeriesOf(row)
-                    || totals.hasSeriesOf(row)
-                    || (isFellowMember && totals.memoryBytes() < MOST_BYTES)) {
-                totals.add(row);
-            }
-        }
+        totals.addAll(RowReader.rowsWhere(this::isWanted, block));
+    }
+
+    private boolean isWanted(RowReader row) {
+        boolean isFellowMember = row.aggregate() == Aggregate.DISTINCT && meters.contains(RowShare.meterOf(row));
+        return backfilled.hasSeriesOf(row)
+                || totals.hasSeriesOf(row)
+                || (isFellowMember && totals.memoryBytes() < MOST_BYTES);
     }
 
     @Override

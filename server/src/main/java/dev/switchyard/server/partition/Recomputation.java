@@ -5,6 +5,7 @@ import dev.switchyard.core.feed.Worker;
 import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.PartitionState;
+import dev.switchyard.core.restate.Obstacle;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.RowShare;
 import dev.switchyard.core.rows.WindowTables;
@@ -153,6 +154,6 @@ public final class Recomputation implements Feed.Sink {
                 RpcException.Kind.FAILED,
                 stuck == null
                         ? "its worker died, or the log was trimmed meanwhile"
-                        : "the job fails on event " + stuck.id() + " of " + stuck.tenant() + ": " + stuck.error()));
+                        : Obstacle.JOB_FAILS + stuck.id() + " of " + stuck.tenant() + ": " + stuck.error()));
     }
 }

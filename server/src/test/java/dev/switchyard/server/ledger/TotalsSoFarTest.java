@@ -26,7 +26,7 @@ class TotalsSoFarTest {
 
     @ParameterizedTest
     @CsvSource({"true, 1005", "false, 65"})
-    void theyAreTheWantedMetersWithTheirAdjustments(boolean isFinal, int sum) {
+    void beforeTheSecondVersionTheyAreTheWantedMetersWithTheirAdjustments(boolean isFinal, int sum) {
         LedgerClient ledger = (LedgerClient) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {LedgerClient.class},
@@ -36,8 +36,10 @@ class TotalsSoFarTest {
                                 : new AdjustmentSpan.Page(
                                         AdjustmentBlock.backfilled(HOUR, "v1", row("calls", 5)), 1, false)));
 
-        Bytes totals =
-                TotalsSoFar.read(ledger, 60, HOUR, row("calls", 7), true).join().totals();
+        Bytes totals = TotalsSoFar.read(ledger, 60, HOUR, row("calls", 7), false)
+                .join()
+                .sides()
+                .own();
 
         assertThat(Row.merged(List.of(totals)))
                 .extracting(Row::meter, row -> row.value().intValueExact())

@@ -38,7 +38,7 @@ public final class AdjustmentsAreExact {
     private final Restatements restatements;
     private final LedgerState ledger;
     private final OneBuildBills oneBuild;
-    private final Set<Cell> backfilled = new HashSet<>();
+
     private final Set<AcceptedEvents.Backfilled> billed = new HashSet<>();
 
     AdjustmentsAreExact(
@@ -87,6 +87,7 @@ public final class AdjustmentsAreExact {
                     all.of(Partitioner.bucket(each.event().identity().tenant()));
             boolean covered = each.serial() <= cursor.serial() || each.place() < cursor.firstEventOf(each.serial());
             if (each.partition() == partition && covered && billed.add(each)) {
+                decisions.builds.billed(each.event());
                 for (long sizeS : settings.windowsS()) {
                     Cell cell = new Cell(
                             Window.containing(sizeS, each.event().timeS()),
@@ -120,9 +121,9 @@ public final class AdjustmentsAreExact {
                     each);
             rows.merge(seriesOf(each), sumOf(each), (one, other) -> one.plus(other, Aggregate.SUM));
         }
-        boolean isFirst = backfilled.add(cell);
+
         if (restating.isEmpty()) {
-            oneBuild.billed(cell.window, usage, slice, isFirst, rows);
+            oneBuild.billed(cell.window, usage, slice, rows);
         }
         Violation.unless(isBilledBy(billers, usage, rows), "%s are not what %s make of %s", made, billers, usage);
         boolean mustMatch = restating.isEmpty()

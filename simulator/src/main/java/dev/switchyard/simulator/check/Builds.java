@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,32 @@ final class Builds {
     /** By version, the last. */
     private final Map<String, LedgerOrder> fences = new HashMap<>();
 
+    /** By backfill, the builds that had run when it was billed. */
+    private final Map<Usage, Map<String, Integer>> countsWhenBilled = new HashMap<>();
+
+    /** Those that their versions ran at a recompute. */
+    private final Set<String> recomputing = new HashSet<>();
+
+    void billed(Usage backfill) {
+        countsWhenBilled.put(
+                backfill,
+                ran.entrySet().stream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, each -> each.getValue().size())));
+    }
+
+    /** A later build bills a backfill again only by a recompute, or where an earlier one fails. */
+    List<Map<String, String>> jobsFor(Usage backfill, String version) {
+        List<Build> all = Objects.requireNonNull(ran.get(version));
+        int earlier = anyHas("fails_on")
+                ? all.size()
+                : countsWhenBilled.getOrDefault(backfill, Map.of()).getOrDefault(version, all.size());
+        return all.stream()
+                .filter(build -> all.indexOf(build) < earlier || recomputing.contains(build.id()))
+                .map(Build::settings)
+                .toList();
+    }
+
     void saw(List<JobVersion> versions, long epoch) {
         for (JobVersion version : versions) {
             List<Build> builds = ran.computeIfAbsent(version.name(), name -> new ArrayList<>());
@@ -60,6 +87,8 @@ final class Builds {
         if (order.kind() == LedgerOrder.Kind.REPLACE) {
             Objects.requireNonNull(last).order = order;
             last.replaceEpoch = epoch;
+            List<Build> own = Objects.requireNonNull(ran.get(order.version()));
+            recomputing.add(own.get(own.size() - 1).id());
         } else if (last != null
                 && (order.kind() == LedgerOrder.Kind.HOLD || order.kind() == LedgerOrder.Kind.RELEASE)) {
             last.cutShort |= held;

@@ -6,6 +6,7 @@ import dev.switchyard.core.ledger.LedgerState;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.job.Aggregate;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.check.Expected.Series;
@@ -17,6 +18,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -36,6 +38,15 @@ final class OneBuildBills {
 
     private record Waiver(String candidate, long epoch, long sealedS) {}
 
+    /** What was billed for some events, and what the base makes of them. */
+    private record Sides(Map<Series, Sum> billed, Map<Series, Sum> base) {
+        static final Sides NONE = new Sides(Map.of(), Map.of());
+
+        Sides plus(Sides more) {
+            return new Sides(Expected.sum(billed, more.billed), Expected.sum(base, more.base));
+        }
+    }
+
     private final Books books;
     private final AcceptedEvents events;
     private final Decisions decisions;
@@ -45,6 +56,8 @@ final class OneBuildBills {
     private final List<Waiver> waivers = new ArrayList<>();
     private final Map<Usage, Long> sealedWhenLoggedS = new HashMap<>();
     private final Map<Long, List<ComputedPart>> partsByAttempt = new HashMap<>();
+    /** By window and tenant; empty once a step's builds or guard were uncertain. */
+    private final Map<List<?>, Optional<Sides>> earlier = new HashMap<>();
 
     OneBuildBills(Books books, AcceptedEvents events, Decisions decisions, LedgerState ledger) {
         this.books = books;
@@ -115,9 +128,11 @@ final class OneBuildBills {
      * Checks what one step made of one tenant's events, in a window that nobody has tried to restate.
      *
      * @param slice the step's last
-     * @param isFirst whether the tenant has no earlier backfill there
      */
-    void billed(Window window, List<Usage> usage, AdjustmentSlice slice, boolean isFirst, Map<Series, Sum> made) {
+    void billed(Window window, List<Usage> usage, AdjustmentSlice slice, Map<Series, Sum> made) {
+        List<?> cell = List.of(window, usage.get(0).identity().tenant());
+        Optional<Sides> before = earlier.getOrDefault(cell, Optional.of(Sides.NONE));
+        earlier.put(cell, Optional.empty());
         String owner = ownerOf(window, usage.get(0));
         GuardTerms guard = guardOf(window, owner);
         GuardTerms planned = decisions.epochOf(window).guard();
@@ -129,13 +144,22 @@ final class OneBuildBills {
             return; // It may have been computed before that command, or after.
         }
         Map<Series, Sum> own = rowsOf(owner, owner, slice, usage);
-        Outcomes right = guard == null
-                ? Outcomes.exactly(own)
-                : guarded(
-                        new Allowed(guard),
-                        rowsOf(guard.base(), owner, slice, usage),
-                        own,
-                        isFirst ? totals(window, usage) : null);
+        Outcomes right = Outcomes.exactly(own);
+        if (guard != null) {
+            Allowed allowed = new Allowed(guard);
+            Sides step = new Sides(own, rowsOf(guard.base(), owner, slice, usage));
+            Optional<Sides> whole = before.flatMap(
+                            backfills -> inTime(window, usage, guard).map(backfills::plus))
+                    .map(step::plus);
+            Predicate<Series> passes = row -> Stream.concat(Stream.of(step), whole.stream())
+                    .anyMatch(sides -> allowed.test(row, sides.base, sides.billed));
+            Map<Series, Sum> strict = chosen(step, passes);
+            Map<Series, Sum> lenient = chosen(step, passes.or(row -> whole.isEmpty() && allowed.byShare(row)));
+            right = Outcomes.exactly(strict).or(Outcomes.exactly(lenient));
+            if (strict.equals(lenient) && isSettled(window, usage) && !books.recipes.mayBeRecomputed(window)) {
+                earlier.put(cell, before.map(new Sides(strict, step.base)::plus));
+            }
+        }
         // A level that a patch took away stays with an earlier build.
         boolean keepsLevels = decisions.builds.jobsOf(owner, null).stream()
                         .map(job -> job.containsKey("gauges"))
@@ -150,28 +174,32 @@ final class OneBuildBills {
         });
     }
 
-    /** @param totals null if they may have changed while the step read them */
-    private static Outcomes guarded(
-            Allowed allowed, Map<Series, Sum> base, Map<Series, Sum> own, @Nullable Map<Series, Sum> totals) {
-        Predicate<Series> passes = row -> allowed.test(row, base, own)
-                || (totals != null
-                        && allowed.byShare(row)
-                        && allowed.test(row, Expected.sum(totals, base), Expected.sum(totals, own)));
-        Predicate<Series> mayPass = passes.or(row -> totals == null && allowed.byShare(row));
-        Outcomes either = Outcomes.exactly(own).or(Outcomes.exactly(base));
-        return Outcomes.exactly(own)
-                .where(passes)
-                .plus(either.where(mayPass.and(passes.negate())))
-                .plus(Outcomes.exactly(base).where(mayPass.negate()));
+    private static Map<Series, Sum> chosen(Sides step, Predicate<Series> passes) {
+        Map<Series, Sum> rows = new HashMap<>(step.base);
+        rows.keySet().removeIf(passes);
+        step.billed.entrySet().stream()
+                .filter(row -> passes.test(row.getKey()))
+                .forEach(row -> rows.put(row.getKey(), row.getValue()));
+        return rows;
     }
 
-    private @Nullable Map<Series, Sum> totals(Window window, List<Usage> usage) {
-        boolean fixed = books.restoredFrom == null
+    /** The sealed rows, and what the base makes of the same events. Empty if either may have changed while the step read them. */
+    private Optional<Sides> inTime(Window window, List<Usage> usage, GuardTerms guard) {
+        return Optional.ofNullable(decisions.builds.lifelong(guard.base()))
+                .filter(job -> isSettled(window, usage))
+                .map(job -> new Sides(
+                        books.sealedRows(window),
+                        Expected.rowsOf(
+                                books.eventsOf(window, usage.get(0).identity().tenant()), job)));
+    }
+
+    private boolean isSettled(Window window, List<Usage> usage) {
+        return books.restoredFrom == null
+                && decisions.epochOf(window).clusterVersion() >= ClusterVersion.SECOND
                 && !ledger.reads().window(window, "").expired()
                 && usage.stream()
                         .allMatch(
                                 event -> sealedWhenLoggedS.getOrDefault(event, 0L) >= books.settings.sealsAtS(window));
-        return fixed ? books.sealedRows(window) : null;
     }
 
     private Map<Series, Sum> rowsOf(String version, String owner, AdjustmentSlice slice, List<Usage> usage) {

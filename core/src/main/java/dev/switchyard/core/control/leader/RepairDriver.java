@@ -15,9 +15,11 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.worker.Build;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,7 @@ final class RepairDriver {
         Recomputes known = new Recomputes(state.timeline, state.settings);
         if (ledger.epoch() == state.timeline.routing().newestNumber()
                 && ledger.sealing().holds().isEmpty()
+                && keptToMend(any -> true).isEmpty()
                 && known.activeGuards(ledger.sealing().sealedS()).isEmpty()) {
             quietAtEpoch = ledger.epoch();
         }
@@ -55,7 +58,24 @@ final class RepairDriver {
                 .map(epoch -> replace(Objects.requireNonNull(epoch.order()), known, ledger));
         Stream<Change> repairs =
                 ledger.sealing().breaches().stream().flatMap(breach -> repair(breach, known, ledger).stream());
-        return Stream.concat(replacements, repairs).findFirst().or(() -> renewal(known, ledger));
+        return Stream.concat(replacements, repairs)
+                .findFirst()
+                .or(() -> renewal(known, ledger))
+                .or(() -> mended(ledger));
+    }
+
+    private Optional<Change> mended(LedgerSummary ledger) {
+        List<String> done = keptToMend(epoch -> epoch <= ledger.epoch()
+                && ledger.toMend().stream()
+                        .flatMap(order -> Stream.ofNullable(order.recompute()))
+                        .noneMatch(recompute -> recompute.epoch() == epoch));
+        return done.isEmpty() ? Optional.empty() : Optional.of(new Change.Mended(done));
+    }
+
+    private List<String> keptToMend(LongPredicate epochs) {
+        return state.config.keptBuilds().keySet().stream()
+                .filter(id -> Build.mendedEpoch(id).stream().anyMatch(epochs))
+                .toList();
     }
 
     /** Rows that were copied from a base's older build would seal beside its newer one's, with no difference to show it. */

@@ -59,9 +59,13 @@ public final class Differences {
     private int forbidden;
     private double largestShare;
 
-    private Differences(Epoch epoch, String version, int limit, int clusterVersion) {
+    private Differences(Epoch epoch, String version, int limit) {
+        this(epoch, version, limit, epoch.clusterVersion(), new OtherMembers());
+    }
+
+    private Differences(Epoch epoch, String version, int limit, int clusterVersion, OtherMembers rest) {
         this.clusterVersion = clusterVersion;
-        distinct = new DistinctRows(clusterVersion);
+        distinct = new DistinctRows(clusterVersion, rest);
         this.version = version;
         this.epoch = epoch;
         this.limit = limit;
@@ -70,7 +74,7 @@ public final class Differences {
     /** Both tables hold only the buckets to compare. It lists at most {@code limit} differences. */
     public static Comparison between(
             Window window, Epoch epoch, String version, long asOfS, RowTable owners, RowTable other, int limit) {
-        Differences found = new Differences(epoch, version, limit, epoch.clusterVersion());
+        Differences found = new Differences(epoch, version, limit);
         found.compare(pages -> pages.accept(owners, other));
         return found.result(window, asOfS);
     }
@@ -81,9 +85,14 @@ public final class Differences {
      * @param forbidden hears each such row, as it is {@linkplain #judgedAs judged}
      */
     public static Comparison underGuard(
-            Window window, Epoch epoch, RowTable candidate, RowTable base, Consumer<ByteBuffer> forbidden) {
+            Window window,
+            Epoch epoch,
+            RowTable candidate,
+            RowTable base,
+            OtherMembers rest,
+            Consumer<ByteBuffer> forbidden) {
         Differences found =
-                new Differences(epoch, Objects.requireNonNull(epoch.guard()).base(), 1, ClusterVersion.NEWEST);
+                new Differences(epoch, Objects.requireNonNull(epoch.guard()).base(), 1, ClusterVersion.NEWEST, rest);
         found.onForbidden =
                 (table, row) -> forbidden.accept(judgedAs(table.series(row).getString(), table.key(row)));
         found.compare(pages -> pages.accept(candidate, base));
@@ -101,7 +110,7 @@ public final class Differences {
     /** The same for any number of rows, of which it holds about a page at a time. */
     public static Comparison between(
             Window window, Epoch epoch, String version, long asOfS, Rows owners, Rows other, int limit) {
-        Differences found = new Differences(epoch, version, limit, epoch.clusterVersion());
+        Differences found = new Differences(epoch, version, limit);
         found.compare(pages -> forEachPage(owners, other, pages));
         return found.result(window, asOfS);
     }
@@ -128,7 +137,7 @@ public final class Differences {
                 List.of());
     }
 
-    private static RowTable table(Bytes block) {
+    static RowTable table(Bytes block) {
         RowTable table = new RowTable();
         table.addAll(block);
         return table;
@@ -202,7 +211,7 @@ public final class Differences {
         BigDecimal ownerValue = whole == null ? ownerSum : BigDecimal.valueOf(whole.owners().members);
         BigDecimal otherValue = whole == null ? otherSum : BigDecimal.valueOf(whole.other().members);
         GuardTerms guard = epoch.guard();
-        if (whole != null && guard != null && guard.byMember()) {
+        if (whole != null && guard != null && (guard.byMember() || clusterVersion >= ClusterVersion.SECOND)) {
             // The base's number stays, since it is the measure.
             BigDecimal base = measure(ownerValue, otherValue);
             BigDecimal apart = base.add(BigDecimal.valueOf(whole.membersApart()));
@@ -340,10 +349,10 @@ public final class Differences {
         return !version.equals(Objects.requireNonNull(epoch.guard()).base());
     }
 
-    /** False under a guard of release 0.3, whose comparisons must come out as they did. */
+    /** False under a guard of release 0.3, whose comparisons must come out as they did until the second cluster version. */
     private boolean hasTolerance() {
         GuardTerms guard = epoch.guard();
-        return guard != null && guard.ofBase() && guard.allowsShares();
+        return guard != null && (guard.ofBase() || clusterVersion >= ClusterVersion.SECOND) && guard.allowsShares();
     }
 
     private static BigDecimal gap(BigDecimal one, BigDecimal other) {

@@ -23,9 +23,23 @@ final class DistinctRows {
         long members;
         /** Those that the other side lacks. */
         long alone;
+
+        Side(long count, long members, long alone) {
+            this.count = count;
+            this.members = members;
+            this.alone = alone;
+        }
+
+        Side copy() {
+            return new Side(count, members, alone);
+        }
     }
 
     record Pair(Side owners, Side other) {
+        Pair() {
+            this(new Side(0, 0, 0), new Side(0, 0, 0));
+        }
+
         /** A period counts a member once for each spelling, so equal numbers of members do not make equal rows. */
         long membersApart() {
             return Math.max(owners.alone, other.alone);
@@ -33,13 +47,15 @@ final class DistinctRows {
     }
 
     private final long maxBytes;
+    private final OtherMembers rest;
     /** A page has all of a bucket, or a sorted part of it, so only the rows at its two ends can be among these. */
     private final Map<ByteBuffer, Pair> acrossPages = new HashMap<>();
 
     private Map<ByteBuffer, Pair> page = new HashMap<>();
     private long bytes;
 
-    DistinctRows(int clusterVersion) {
+    DistinctRows(int clusterVersion, OtherMembers rest) {
+        this.rest = rest;
         maxBytes = clusterVersion < ClusterVersion.SECOND ? OLDER_MAX_BYTES : Long.MAX_VALUE;
     }
 
@@ -53,13 +69,13 @@ final class DistinctRows {
                 return begun;
             }
             bytes += name.capacity() + ENTRY_BYTES;
-            return new Pair(new Side(), new Side());
+            return rest.of(name);
         });
     }
 
     /** Takes the page that is compared next. */
     void turnTo(RowTable owners, RowTable other) {
-        read(owners, other, name -> new Pair(new Side(), new Side()));
+        read(owners, other, rest::of);
     }
 
     /** Null unless it knows the row that this stored one is a part of. */
@@ -74,17 +90,21 @@ final class DistinctRows {
 
     private void read(RowTable owners, RowTable other, Function<ByteBuffer, Pair> soFar) {
         page = new HashMap<>();
+        count(owners, other, name -> page.computeIfAbsent(name, soFar));
+    }
+
+    static void count(RowTable owners, RowTable other, Function<ByteBuffer, Pair> soFar) {
         owners.forEach(row -> add(owners, row, other, soFar, Pair::owners));
         other.forEach(row -> add(other, row, owners, soFar, Pair::other));
     }
 
-    private void add(
+    private static void add(
             RowTable table, int row, RowTable opposite, Function<ByteBuffer, Pair> soFar, Function<Pair, Side> sideOf) {
         if (table.aggregate(row) != Aggregate.DISTINCT) {
             return;
         }
         RowState state = table.state(row);
-        Side side = sideOf.apply(page.computeIfAbsent(nameOf(table, row), soFar));
+        Side side = sideOf.apply(soFar.apply(nameOf(table, row)));
         side.count += state.count();
         long member = Long.signum(state.count() - state.withoutValue());
         side.members += member;
