@@ -154,6 +154,20 @@ class DraftsTest {
     }
 
     @Test
+    void aSwapThatOvertakesTheLastSlicePublishesNothingAndInvoicesGoOnWaiting() {
+        long draft = book.begin(BOTH, "v2-b1", 100);
+        book.stage(draft, change(HOUR, "a", -7));
+        book.take(new Revise.Stage(draft, book.open().drafts().get(0).slices(), new byte[] {1}, null, 0));
+        book.swap(draft, 1);
+        book.open().tick();
+
+        assertThat(book.open().endedDrafts()).containsExactly(new Cut.Ended(draft, null));
+        assertThat(book.shown()).isEmpty();
+        assertThat(book.open().heads()).isEmpty();
+        assertThat(book.standing("a", HOUR).awaited()).isNotNull();
+    }
+
+    @Test
     void aDraftThatHasEndedDoesNotBeginAgain() {
         long draft = book.begin(BOTH, "v2-b1", 100);
         Revise.Begin plan = book.open().drafts().get(0).plan();

@@ -103,9 +103,16 @@ final class Drafts {
         dropEarlierRivalsOf(draft);
         if (draft.overtaken().any()) {
             open.replaceIf(draft::equals, same -> same.withNextPass(timeS));
-        } else {
+        } else if (endsWithWholeList(draft)) {
             publishing.add(new Publication(draft.id(), adjustments.view().newest(), 0, 0));
+        } else {
+            end(draft, null);
         }
+    }
+
+    private boolean endsWithWholeList(Draft draft) {
+        return draft.slices() == 0
+                || new Decoder(store.get(AdjustmentKeys.drafted(draft.id(), draft.slices() - 1))).getBoolean();
     }
 
     /** The later request wins, but only once it has an effect, so one that is refused has ended no other. */
