@@ -254,7 +254,7 @@ class GuardingTest {
         assertThat(config().ramp().phase()).isEqualTo(Phase.COMPLETE);
     }
 
-    /** Alone, the candidate counts 2 for 1 and sums 11 for 1. The hour has a count of 4 and a sum of 400. */
+    /** Alone, the candidate counts 2 for 1 and sums 11 for 1. The hour has a count of 4 and a sum of 400. The minute has no guard. */
     @ParameterizedTest
     @CsvSource({"25, COMPLETE, v2 11", "10, ROLLED_BACK, v1 1"})
     void aBackfillsDifferenceIsAShareOfItsWholeRow(double tolerancePercent, Phase expected, String billed) {
@@ -267,9 +267,9 @@ class GuardingTest {
         script.until(7330);
 
         assertThat(script.ledger().adjustments().page(0, null, 10).adjustments())
-                .filteredOn(each -> each.window().equals("1h"))
-                .extracting(each -> each.version() + " " + each.sum().intValueExact())
-                .containsExactly(billed);
+                .extracting(each ->
+                        each.window() + " " + each.version() + " " + each.sum().intValueExact())
+                .containsExactlyInAnyOrder("1h " + billed, "1m v2 11");
         assertThat(config().ramp().phase()).isEqualTo(expected);
     }
 

@@ -86,10 +86,10 @@ class RelivingTest {
         public void send(int log, long atS, Bytes run) {
             assertThat(atS).isLessThanOrEqualTo(timeS);
             for (EventReader event = new EventReader(run); event.next(); ) {
-                boolean inTime =
-                        event.timeS() >= timeS - SETTINGS.latenessS() && event.timeS() <= timeS + SETTINGS.maxFutureS();
+                boolean tooEarly = event.timeS() > timeS + SETTINGS.maxFutureS();
+                boolean tooLate = event.timeS() < timeS - SETTINGS.latenessS();
                 loggedS.putIfAbsent(event.id(), timeS);
-                statuses.putIfAbsent(event.id(), inTime ? "accepted" : "adjusted");
+                statuses.putIfAbsent(event.id(), tooEarly ? "refused" : tooLate ? "adjusted" : "accepted");
             }
         }
 

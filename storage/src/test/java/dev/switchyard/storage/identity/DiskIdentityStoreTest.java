@@ -353,7 +353,10 @@ class DiskIdentityStoreTest {
                 assertThat(leader.memoryBytes() + 2 * follower.memoryBytes()).isLessThan(nodeBytes + tailBytes);
             }
             assertThat(leader.size()).isZero();
-            assertThat(leader.memoryBytes() + follower.memoryBytes()).isLessThan(200 << 10);
+            assertThat(follower.memoryBytes()).isZero();
+            assertThat(leader.memoryBytes())
+                    .as("a small screen, and one block of links")
+                    .isLessThanOrEqualTo((32 + 64) << 10);
             assertThat(Folders.list(root.resolve("cache"), "")).hasSize(1);
         }
     }

@@ -79,10 +79,12 @@ class AdjustedSumQueryTest {
         pages.add(20, AdjustmentBlock.restated(window, "v2", table(peak(50)), table(peak(3))));
         pages.add(AdjustmentBlock.backfilled(window, "v2", peak(4)));
         int[] next = {0};
-        AdjustedSumQuery query = query(span -> {
+        Function<AdjustmentSpan, AdjustmentSpan.Page> ledger = span -> {
             next[0] = span.after() == null ? 0 : next[0];
             return new AdjustmentSpan.Page(pages.get(next[0]++), 99, next[0] < pages.size());
-        });
+        };
+        assertNeedsLargeTurn(unprepared(ledger));
+        AdjustedSumQuery query = query(ledger);
         RowSorter sorter = new RowSorter(new HeapFiles());
 
         query.sort(1, peak(20), sorter);
@@ -96,26 +98,29 @@ class AdjustedSumQueryTest {
     }
 
     /** Over 24 MiB of names in each window. Each peak is backfilled, restated and backfilled again in the first. */
-    @Test
-    void anyNumberOfRestatedRowsMergeInOrderWithinTheirOwnWindows(@TempDir Path folder) throws IOException {
+    @ParameterizedTest
+    @CsvSource({"MAX, 1", "MIN, -1"})
+    void anyNumberOfRestatedRowsMergeInOrderWithinTheirOwnWindows(Aggregate aggregate, int sign, @TempDir Path folder)
+            throws IOException {
+        Peaks peaks = new Peaks(aggregate, sign);
         int count = 26_000;
         Random random = new Random(1);
         long[][] values = Stream.generate(() -> random.longs(count, 1, 1_000).toArray())
                 .limit(3)
                 .toArray(long[][]::new);
         List<Function<Integer, List<AdjustmentBlock>>> steps = List.of(
-                from -> AdjustmentBlock.backfilled(SPAN.window(1), "v1", peaks(from, row -> 7_000)),
+                from -> AdjustmentBlock.backfilled(SPAN.window(1), "v1", peaks.page(from, row -> 7_000)),
                 from -> AdjustmentBlock.restated(
                         SPAN.window(1),
                         "v2",
-                        table(peaks(from, row -> 7_000)),
-                        table(peaks(from, row -> values[0][row]))),
-                from -> AdjustmentBlock.backfilled(SPAN.window(1), "v2", peaks(from, row -> values[1][row])),
+                        table(peaks.page(from, row -> 7_000)),
+                        table(peaks.page(from, row -> values[0][row]))),
+                from -> AdjustmentBlock.backfilled(SPAN.window(1), "v2", peaks.page(from, row -> values[1][row])),
                 from -> AdjustmentBlock.restated(
                         SPAN.window(2),
                         "v2",
-                        table(peaks(from, row -> 5_000)),
-                        table(peaks(from, row -> values[2][row]))));
+                        table(peaks.page(from, row -> 5_000)),
+                        table(peaks.page(from, row -> values[2][row]))));
         int pages = count / PAGE_ROWS;
         int[] next = {0};
         AdjustedSumQuery query = unprepared(span -> {
@@ -130,8 +135,8 @@ class AdjustedSumQueryTest {
                 RowSorter scratch = new RowSorter(files)) {
             query.prepare(new RowReads.Turn(true, scratch)).join();
             for (int from = 0; from < count; from += PAGE_ROWS) {
-                query.sort(2, peaks(from, row -> 5_000), sorter);
-                query.sort(1, peaks(from, row -> 5_000), sorter);
+                query.sort(2, peaks.page(from, row -> 5_000), sorter);
+                query.sort(1, peaks.page(from, row -> 5_000), sorter);
             }
             query.sortRest(sorter, Runnable::run).join();
             assertThat(scratch.fileBytes()).as("what was held back on disk").isGreaterThan(100_000_000);
@@ -140,8 +145,8 @@ class AdjustedSumQueryTest {
         List<String> found = new ArrayList<>();
         query.render(List.of(), sorter)
                 .forEach(part -> Row.merged(List.of(part))
-                        .forEach(
-                                row -> found.add(row.count() + " " + row.value().longValueExact())));
+                        .forEach(row ->
+                                found.add(row.count() + " " + sign * row.value().longValueExact())));
         assertThat(found)
                 .isEqualTo(IntStream.range(0, count)
                         .mapToObj(row -> "4 " + Math.max(values[0][row], Math.max(values[1][row], values[2][row])))
@@ -154,10 +159,14 @@ class AdjustedSumQueryTest {
         AdjustedSumQuery query = unprepared(span -> new AdjustmentSpan.Page(
                 AdjustmentBlock.backfilled(SPAN.window(1), "v1", users(pages[0]++)), 99, pages[0] < 10));
 
+        assertNeedsLargeTurn(query);
+        assertThat(pages[0]).isEqualTo(3);
+    }
+
+    private static void assertNeedsLargeTurn(AdjustedSumQuery query) {
         assertThatThrownBy(() -> query.prepare(new RowReads.Turn(false, new RowSorter(new HeapFiles())))
                         .join())
                 .hasCauseInstanceOf(RowSink.TooLarge.class);
-        assertThat(pages[0]).isEqualTo(3);
     }
 
     private static AdjustedSumQuery query(Function<AdjustmentSpan, AdjustmentSpan.Page> ledger) {
@@ -173,14 +182,18 @@ class AdjustedSumQueryTest {
         return new AdjustedSumQuery(tiling, Selection.ALL, Long.MAX_VALUE, false, adjustments);
     }
 
-    private static Bytes peaks(int from, IntToLongFunction value) {
-        Encoder rows = new Encoder();
-        for (int row = from; row < from + PAGE_ROWS; row++) {
-            String meter = (100_000 + row) + "x".repeat(1_000);
-            rows.putRaw(new RowKey(meter, Aggregate.MAX, new TreeMap<>(), null).seriesOf("acme"));
-            new RowState().set(1, new Amount().set(value.applyAsLong(row), 0)).write(rows);
+    private record Peaks(Aggregate aggregate, int sign) {
+        Bytes page(int from, IntToLongFunction value) {
+            Encoder rows = new Encoder();
+            for (int row = from; row < from + PAGE_ROWS; row++) {
+                String meter = (100_000 + row) + "x".repeat(1_000);
+                rows.putRaw(new RowKey(meter, aggregate, new TreeMap<>(), null).seriesOf("acme"));
+                new RowState()
+                        .set(1, new Amount().set(sign * value.applyAsLong(row), 0))
+                        .write(rows);
+            }
+            return rows.bytes();
         }
-        return rows.bytes();
     }
 
     private static Bytes users(int page) {
