@@ -1,5 +1,7 @@
 package dev.switchyard.connectors.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.switchyard.cli.Failure;
 import dev.switchyard.protocol.Json;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +38,9 @@ record Bookmarks(KafkaSettings settings) {
     private static final Logger LOG = LoggerFactory.getLogger(Bookmarks.class);
     private static final int FORMAT = 1;
     private static final Duration READ_PATIENCE = Duration.ofSeconds(30);
+
+    /** A header. Release 0.5 would miss a topic that was made again, if a bookmark's metadata named the cluster. */
+    private static final String CLUSTER = "cluster";
 
     record Key(String group, String topic, int partition) {}
 
@@ -90,12 +96,17 @@ record Bookmarks(KafkaSettings settings) {
 
     private ProducerRecord<byte[], byte[]> recordOf(TopicPartition partition, OffsetAndMetadata at) {
         Key key = new Key(settings.group(), partition.topic(), partition.partition());
-        Value value = new Value(FORMAT, at.offset(), at.leaderEpoch().orElse(null), at.metadata());
-        return new ProducerRecord<>(
+        Optional<String> cluster = OffsetNote.of(at).cluster();
+        String metadata = at.metadata()
+                .substring(cluster.map(OffsetNote::prefix).orElse("").length());
+        Value value = new Value(FORMAT, at.offset(), at.leaderEpoch().orElse(null), metadata);
+        ProducerRecord<byte[], byte[]> record = new ProducerRecord<>(
                 settings.bookmarkTopic(),
                 0,
                 Json.encode(key).copy(),
                 Json.encode(value).copy());
+        cluster.ifPresent(id -> record.headers().add(CLUSTER, id.getBytes(UTF_8)));
+        return record;
     }
 
     private static <T> T parse(byte[] json, Class<T> type) throws IOException {
@@ -120,12 +131,16 @@ record Bookmarks(KafkaSettings settings) {
                 throw new IOException("its format is " + value.format());
             }
             if (settings.group().equals(key.group())) {
+                Header cluster = record.headers().lastHeader(CLUSTER);
+                String metadata = cluster == null
+                        ? value.metadata()
+                        : OffsetNote.prefix(new String(cluster.value(), UTF_8)) + value.metadata();
                 found.put(
                         new TopicPartition(key.topic(), key.partition()),
                         new Dated(
                                 record.timestamp(),
                                 new OffsetAndMetadata(
-                                        value.offset(), Optional.ofNullable(value.leaderEpoch()), value.metadata())));
+                                        value.offset(), Optional.ofNullable(value.leaderEpoch()), metadata)));
             }
         } catch (IOException | IllegalArgumentException e) {
             throw Failure.refused("offset %s of %s is no bookmark that this release can read: %s"

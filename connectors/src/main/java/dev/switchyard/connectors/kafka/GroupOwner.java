@@ -12,19 +12,27 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 
 /**
- * Keeps a consumer group to one cluster. Kafka gives each record to one member, so two clusters would each bill a part.
- * A member names its cluster in its client id, and an offset in its metadata.
+ * Keeps each topic of a consumer group to one cluster. Kafka gives each record to one member, so two clusters would each
+ * bill a part. A member names its cluster in its client id, and an offset in its metadata.
  *
  * @param isAncestor whether this cluster was restored from the one with that id
  */
 record GroupOwner(Admin admin, KafkaSettings settings, Predicate<String> isAncestor) {
-    static final String CLIENT_ID = "switchyard-cluster-";
+    private static final String CLIENT_ID = "switchyard-cluster-";
+
+    /** It has the topics too, since Kafka shows only a member's assignment, which is empty during a rebalance. */
+    static String clientId(String cluster, List<String> topics) {
+        return CLIENT_ID + cluster + "," + String.join(",", topics);
+    }
 
     /** An ancestor's are refused too, since a copy may be restored beside a cluster that still bills. */
     void refuseOtherMembers(Duration timeout) {
         for (MemberDescription member : members(timeout)) {
-            String id = member.clientId();
-            if (id.startsWith(CLIENT_ID) && !id.equals(CLIENT_ID + settings.clusterId())) {
+            List<String> parts = List.of(member.clientId().split(",", -1));
+            String id = parts.get(0);
+            if (id.startsWith(CLIENT_ID)
+                    && !id.equals(CLIENT_ID + settings.clusterId())
+                    && settings.topics().stream().anyMatch(parts::contains)) {
                 throw Failure.refused(
                         ("a source of the cluster %s is in the group '%s', so each cluster would get only some"
                                         + " of the events. Give this one its own --group, or stop that one")

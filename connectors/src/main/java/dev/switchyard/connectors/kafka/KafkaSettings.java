@@ -71,7 +71,7 @@ public record KafkaSettings(
                 "group.id",
                 group(),
                 "client.id",
-                GroupOwner.CLIENT_ID + clusterId,
+                GroupOwner.clientId(clusterId, topics),
                 "allow.auto.create.topics",
                 "false",
                 "max.poll.records",

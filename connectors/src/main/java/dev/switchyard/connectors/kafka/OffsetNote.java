@@ -22,8 +22,12 @@ record OffsetNote(Optional<String> cluster, Optional<String> topicId) {
     }
 
     static OffsetAndMetadata on(OffsetAndMetadata offset, String cluster, Uuid topicId) {
-        return new OffsetAndMetadata(
-                offset.offset(), offset.leaderEpoch(), "cluster=" + cluster + " topic_id=" + topicId);
+        return new OffsetAndMetadata(offset.offset(), offset.leaderEpoch(), prefix(cluster) + "topic_id=" + topicId);
+    }
+
+    /** How metadata that names this cluster begins. */
+    static String prefix(String cluster) {
+        return "cluster=" + cluster + " ";
     }
 
     /** The topic's id, if that is no longer its id. */

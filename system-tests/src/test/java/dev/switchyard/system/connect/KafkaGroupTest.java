@@ -7,6 +7,7 @@ import dev.switchyard.system.TestCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -34,12 +35,13 @@ class KafkaGroupTest {
     void aGroupServesOneClusterAndPassesOnlyToItsHeirOrByTheOperatorsWord() throws Exception {
         broker = Broker.start(CHILDREN, data);
         BILLING.done("backup", data.resolve("backup"));
-        try (Admin unused = broker.admin();
+        try (Admin admin = broker.admin();
                 TestCluster copy =
                         TestCluster.awaitingRestore(TestCluster.SMALL).start()) {
             broker.createTopic("usage", 2, Map.of());
             Process billing = reading(source(BILLING));
             assertThat(refusal(source(copy))).contains("is in the group 'switchyard'", "its own --group");
+            readsAnotherTopic(copy);
             stop(reading(billing));
             assertThat(refusal(source(copy)))
                     .contains("--accept-gap switchyard@" + BILLING.status().clusterId());
@@ -50,12 +52,33 @@ class KafkaGroupTest {
             String gap = "switchyard@" + copy.status().clusterId();
             assertThat(refusal(source(BILLING))).contains(gap);
             stop(reading(source(BILLING, "--accept-gap=" + gap)));
+
+            // Release 0.5 sees that a topic was made again only by metadata of this very form.
+            assertThat(broker.read("usage.dead-letters.bookmarks"))
+                    .map(bookmark -> new String(bookmark.value(), UTF_8))
+                    .isNotEmpty()
+                    .allSatisfy(json -> assertThat(json).containsPattern("\"topic_id=[\\w-]+\""));
+            admin.deleteConsumerGroups(List.of("switchyard")).all().get();
+            assertThat(refusal(sourceOf("own", BILLING))).contains(gap);
         }
     }
 
+    private void readsAnotherTopic(TestCluster cluster) throws Exception {
+        broker.createTopic("own", 1, Map.of());
+        Process source = sourceOf("own", cluster);
+        TestCluster.await(
+                "it stops or has an offset",
+                () -> !source.isAlive() || broker.committed("switchyard").size() == 3);
+        stop(source);
+    }
+
     private Process source(TestCluster cluster, String... more) throws IOException {
+        return sourceOf("usage", cluster, more);
+    }
+
+    private Process sourceOf(String topic, TestCluster cluster, String... more) throws IOException {
         Stream<String> usual = Stream.of(
-                "source", "kafka", "--dir=" + cluster.dir(), "--brokers=" + broker.address(), "--topic=usage");
+                "source", "kafka", "--dir=" + cluster.dir(), "--brokers=" + broker.address(), "--topic=" + topic);
         return CHILDREN.switchyard(Stream.concat(usual, Stream.of(more)).toArray());
     }
 
