@@ -15,4 +15,4 @@ That is false if any cluster went on from the file: the old one after `reopen` (
 The mark was chosen. Control keeps the file's path, so `reopen` needs no argument, and the HTTP command cannot skip it. A plain `backup` of a closed cluster vouches too, so it is listed too.
 The mark names the closing and not the file's hash, since backing up the closed cluster again changes the hash.
 
-**What is left.** Nothing can tell a copy of the file from an unused one, when every cluster that knew better is gone. A cluster at version 1 cannot keep the path.
+**What is left.** One byte of the file [is now changed too](bugs/BN-copy-of-used-closing-file.md). Nothing can tell an earlier copy from an unused file, when every cluster that knew better is gone. A cluster at version 1 cannot keep the path.

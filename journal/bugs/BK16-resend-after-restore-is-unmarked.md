@@ -6,8 +6,8 @@
 
 **Cause.** It cannot have them, since it lacks some of their events, whose resends must count.
 
-**Fix.** As [for corrections](BK2-lost-corrections-are-invoiced.md), a flaw covers the old cluster's `--remember` after the restore, until `confirm-restore --resends`.
+**Fix.** As [for corrections](BK2-lost-corrections-are-invoiced.md), a flaw covers the old cluster's `--remember` after the restore, until `confirm-restore --resends`. So it does where `restore --remember` leaves identities in an archive.
 
-**Cost.** Such an event still counts twice. `restore --remember` on an archive leaves no flaw, since the operator chose that span.
+**Cost.** Such an event still counts twice.
 
-**Test.** `EveryReaderTest.noneBillsASpanThatIsUnsealedExpiredBeingRestatedOrLost`.
+**Test.** `EveryReaderTest.noneBillsASpanThatIsUnsealedExpiredBeingRestatedOrLost`, and `UnconfirmedRestoreTest`.

@@ -44,6 +44,7 @@ abstract class ArchivedCluster {
 
     TestCluster cluster;
     int latenessS = 3;
+    String remember = "1h";
     private int restores;
     long beganS;
 
@@ -94,7 +95,7 @@ abstract class ArchivedCluster {
         long lostS = nowS();
         cluster.close();
         cluster = TestCluster.awaitingRestore(settings).start();
-        cluster.done("restore", archive(), "--remember", "1h");
+        cluster.done("restore", archive(), "--remember", remember);
         restores++;
         cluster.done("retention", "--archive", archive());
         return lostS;

@@ -30,7 +30,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 class PlannedMoveTest {
@@ -178,9 +177,6 @@ class PlannedMoveTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the mark of use lies beside the file, and a copy has none",
-            withExceptions = AssertionError.class)
     void aCopyOfAUsedLastBackupDoesNotVouch(@TempDir Path folder) throws Exception {
         Settings settings = Settings.of(List.of(2L), 4, 1, 1, 1);
         Path last = folder.resolve("last");

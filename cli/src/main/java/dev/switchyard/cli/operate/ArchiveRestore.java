@@ -173,6 +173,10 @@ final class ArchiveRestore {
                 .map(Order::describe)
                 .distinct()
                 .forEach(cause -> out.note("WARNING: some invoices wait: " + cause + "."));
+        if (point.leavesIdentities()) {
+            out.note("An event from before that --remember counts again if it is resent with a new time."
+                    + " So new invoices count as incomplete until `switchyard confirm-restore --resends`.");
+        }
         if (refused > 0) {
             out.note("WARNING: " + Text.count(refused, "archived event")
                     + " could not be counted. `switchyard late` and `refused` list them.");

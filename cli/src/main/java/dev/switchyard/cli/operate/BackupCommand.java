@@ -207,6 +207,9 @@ public final class BackupCommand extends ClusterCommand {
                 identities = IdentityBackup.append(api, written.offset(), bytes);
             }
         });
+        if (BackupFile.carriesIdentities(start)) {
+            new LastBackup(file, start).keepMark();
+        }
     }
 
     private int report(Start start, boolean leavesLate) throws IOException {

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * piece   length:4 checksum:4 log identities
- * footer  a piece with only where the history ends:8 logs:8 forgottenThroughS:8, then a mark
+ * footer  a piece with only where the history ends:8 logs:8 forgottenThroughS:8, then a mark whose last byte tells whether it is used
  * </pre>
  *
  * @param historyBytes where it begins
@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 record IdentityTrailer(Path file, long historyBytes, int logs, long forgottenThroughS) {
     private static final byte[] MARK = "switchyard identities\n".getBytes(UTF_8);
+    private static final byte USED = '!';
     private static final int HEAD_BYTES = 2 * Integer.BYTES;
     private static final int FOOTER_BYTES = HEAD_BYTES + 3 * Long.BYTES + MARK.length;
     private static final int MAX_PIECE_BYTES = 16 << 20;
@@ -64,19 +65,44 @@ record IdentityTrailer(Path file, long historyBytes, int logs, long forgottenThr
     /** Null if the file has none. One that has lost its footer then fails as a history with bytes after its end. */
     static @Nullable IdentityTrailer of(Path file) throws IOException {
         try (RandomAccessFile in = new RandomAccessFile(file.toFile(), "r")) {
-            if (in.length() < FOOTER_BYTES) {
-                return null;
-            }
-            byte[] mark = new byte[MARK.length];
-            in.seek(in.length() - MARK.length);
-            in.readFully(mark);
-            if (!Arrays.equals(mark, MARK)) {
+            if (!endsWithMark(in)) {
                 return null;
             }
             in.seek(in.length() - FOOTER_BYTES);
             Decoder footer = read(in);
             return new IdentityTrailer(file, footer.getFixed(), (int) footer.getFixed(), footer.getFixed());
         }
+    }
+
+    /** Whether some cluster has gone on from the file, or from the one that it was copied from. */
+    static boolean isUsed(Path file) throws IOException {
+        try (RandomAccessFile in = new RandomAccessFile(file.toFile(), "r")) {
+            return endsWithMark(in, USED);
+        }
+    }
+
+    /** It changes one byte, so no crash can damage the file. */
+    static void markUsed(Path file) throws IOException {
+        try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rwd")) {
+            if (endsWithMark(out)) {
+                out.seek(out.length() - 1);
+                out.write(USED);
+            }
+        }
+    }
+
+    private static boolean endsWithMark(RandomAccessFile in) throws IOException {
+        return endsWithMark(in, MARK[MARK.length - 1]) || endsWithMark(in, USED);
+    }
+
+    private static boolean endsWithMark(RandomAccessFile in, byte last) throws IOException {
+        if (in.length() < FOOTER_BYTES) {
+            return false;
+        }
+        byte[] start = new byte[MARK.length - 1];
+        in.seek(in.length() - MARK.length);
+        in.readFully(start);
+        return Arrays.equals(start, Arrays.copyOf(MARK, start.length)) && in.readByte() == last;
     }
 
     /** Gives every piece in order, and throws {@link MalformedException} at one that is damaged. */

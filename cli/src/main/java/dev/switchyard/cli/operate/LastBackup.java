@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A closed cluster's backup holds every event only until some cluster goes on from it: the old one by {@code reopen}, or a new one
- * by {@code restore}. Either first says so in a file beside it.
+ * by {@code restore}. Either first names itself in a file beside it, and marks the backup for the copies that leave that behind.
  */
 final class LastBackup {
     /** One that is founded again from its charter keeps its id. */
@@ -22,11 +22,13 @@ final class LastBackup {
     /** It names the closing, so it also holds for a backup that is taken again into the same file. */
     private record Use(Cluster closed, long lastOpenEpoch, Cluster by) {}
 
+    private final Path file;
     private final Path mark;
     private final Cluster closed;
     private final long lastOpenEpoch;
 
     LastBackup(Path file, Start start) throws IOException {
+        this.file = file;
         mark = Path.of(PrivateFiles.target(file) + ".used");
         closed = new Cluster(start.clusterId(), start.history().foundedS());
         lastOpenEpoch = start.history().newest().routing().epochs().stream()
@@ -38,24 +40,43 @@ final class LastBackup {
 
     void requireUnusedBut(Predicate<Cluster> heir) throws IOException {
         Cluster user = user();
+        if (user == null && isUsed()) {
+            throw Failure.refused(refusal("some cluster"));
+        }
         if (closed.equals(user)) {
             throw Failure.refused("--nothing-lost cannot be true: the old cluster was reopened after this backup;"
                     + " run `backup --close` there again, or restore without --nothing-lost");
         }
         if (user != null && !heir.test(user)) {
             throw Failure.refused(
-                    ("--nothing-lost cannot be true: the cluster %s, founded at %s, has gone on from this backup."
-                                    + " Restore that one's backup, or this without --nothing-lost. If it never accepted an event, delete %s")
-                            .formatted(user.id, Instant.ofEpochSecond(user.foundedS), mark));
+                    refusal("the cluster %s, founded at %s,".formatted(user.id, Instant.ofEpochSecond(user.foundedS))));
         }
     }
 
+    private String refusal(String user) {
+        return ("--nothing-lost cannot be true: %s has gone on from this backup. Restore that one's backup, or this without"
+                        + " --nothing-lost. If it never accepted an event, make %s an empty file")
+                .formatted(user, mark);
+    }
+
     boolean isUsed() throws IOException {
-        return user() != null;
+        return user() != null || (IdentityTrailer.isUsed(file) && !isCleared());
+    }
+
+    /** By the operator, who knows that its user took no event. */
+    private boolean isCleared() throws IOException {
+        return Files.exists(mark) && Files.size(mark) == 0;
+    }
+
+    /** For a backup that is taken again into a file that was used. */
+    void keepMark() throws IOException {
+        if (user() != null) {
+            IdentityTrailer.markUsed(file);
+        }
     }
 
     private @Nullable Cluster user() throws IOException {
-        if (Files.notExists(mark)) {
+        if (Files.notExists(mark) || isCleared()) {
             return null;
         }
         Use use = PrivateFiles.readJson(mark, Use.class);
@@ -64,14 +85,17 @@ final class LastBackup {
 
     void markReopened() throws IOException {
         PrivateFiles.writeJson(mark, new Use(closed, lastOpenEpoch, closed));
+        IdentityTrailer.markUsed(file);
     }
 
     void markRestored(Cluster heir) throws IOException {
         requireUnusedBut(heir::equals);
         try {
             PrivateFiles.writeJson(mark, new Use(closed, lastOpenEpoch, heir));
+            IdentityTrailer.markUsed(file);
         } catch (IOException e) {
-            throw Failure.unknown("cannot write " + mark + ", which keeps the backup from being used twice: " + e);
+            throw Failure.unknown(
+                    "cannot write " + mark + " and " + file + ", to keep the backup from being used twice: " + e);
         }
     }
 }

@@ -20,7 +20,7 @@ import picocli.CommandLine.Option;
         name = "reopen",
         description = {
             "Take events again after `backup --close`, if the move is called off.",
-            "That backup then lacks what follows, so this writes FILE.used beside it, which --nothing-lost heeds.",
+            "That backup then lacks what follows, so this marks it and writes FILE.used, which --nothing-lost heeds.",
             "It also opens a cluster that awaits a restore, which rules out --nothing-lost and an archive."
         })
 public final class ReopenCommand extends ClusterCommand {

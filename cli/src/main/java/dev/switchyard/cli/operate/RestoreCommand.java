@@ -76,7 +76,7 @@ public final class RestoreCommand extends ClusterCommand {
     @Option(
             names = "--nothing-lost",
             description =
-                    "The file is from `backup --close`, and no cluster has taken events since, so no window is incomplete. It writes FILE.used, and refuses a file that has been used.")
+                    "The file is from `backup --close`, and no cluster has taken events since, so no window is incomplete. It marks the file and writes FILE.used, and refuses a file that has been used.")
     private boolean nothingLost;
 
     @Option(

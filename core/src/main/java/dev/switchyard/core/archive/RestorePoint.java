@@ -71,11 +71,7 @@ public final class RestorePoint {
                                     store.locate(""),
                                     WantedEvents.firstWholeTime(wholeFromS(), settings())));
         }
-        long knownFromS = logs.values().stream()
-                .filter(log -> log.forgottenThroughS() == null)
-                .mapToLong(SegmentHeader::wholeFromS)
-                .max()
-                .orElse(0);
+        long knownFromS = identitiesKnownFromS();
         if (knownFromS > servedBeforeS(retention.rememberS())) {
             long servedS = timeline().ticksBetween(knownFromS, throughS).stream()
                     .mapToLong(run -> run.lastS() - run.firstS())
@@ -85,6 +81,20 @@ public final class RestorePoint {
                                     + " to accept that, add --remember %ds")
                             .formatted(store.locate(""), Instant.ofEpochSecond(knownFromS), servedS));
         }
+    }
+
+    private long identitiesKnownFromS() {
+        return logs.values().stream()
+                .filter(log -> log.forgottenThroughS() == null)
+                .mapToLong(SegmentHeader::wholeFromS)
+                .max()
+                .orElse(0);
+    }
+
+    /** Whether the operator's shorter span leaves identities behind that the lost cluster still had. */
+    public boolean leavesIdentities() {
+        return retention.rememberS() < rememberedS()
+                && Math.max(identitiesFromS(), identitiesKnownFromS()) > owner.foundedS();
     }
 
     /** A restore would read nothing that was logged before this time. It is 0 while that cannot be known. */
@@ -276,7 +286,11 @@ public final class RestorePoint {
                 old.history().relivedFrom(relivedFromS(), throughS),
                 old.adjustedThrough(),
                 0,
-                unfinished);
+                unfinished,
+                List.of(),
+                0,
+                null,
+                leavesIdentities() ? rememberedS() : null);
     }
 
     public KeptWindows kept() {

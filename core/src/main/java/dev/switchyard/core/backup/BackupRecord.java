@@ -37,6 +37,7 @@ public sealed interface BackupRecord {
      * @param waiting the accepted backfills that it may lack
      * @param silentLogs how many did not answer, so that all their buckets are listed as waiting
      * @param closed whether every log had been closed to events; null if the release that took it could not close any
+     * @param forgetsForS if its identities are fewer than the cluster had promised to remember, the promised span; otherwise null
      */
     record Start(
             String clusterId,
@@ -48,11 +49,38 @@ public sealed interface BackupRecord {
             Unfinished unfinished,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<WaitingBackfills> waiting,
             int silentLogs,
-            @Nullable Boolean closed)
+            @Nullable Boolean closed,
+            @Nullable Long forgetsForS)
             implements BackupRecord {
         public Start {
             Stream.of(clusterId, settings, retention, history).forEach(Objects::requireNonNull);
             unfinished = Objects.requireNonNullElse(unfinished, Unfinished.NONE); // Releases up to 0.3 had none.
+        }
+
+        /** Of a file. */
+        public Start(
+                String clusterId,
+                Settings settings,
+                Retention retention,
+                History history,
+                long adjustedThrough,
+                @Nullable Integer logsAhead,
+                Unfinished unfinished,
+                List<WaitingBackfills> waiting,
+                int silentLogs,
+                @Nullable Boolean closed) {
+            this(
+                    clusterId,
+                    settings,
+                    retention,
+                    history,
+                    adjustedThrough,
+                    logsAhead,
+                    unfinished,
+                    waiting,
+                    silentLogs,
+                    closed,
+                    null);
         }
 
         /** As releases up to 0.4 made it. */

@@ -42,13 +42,6 @@ import org.jspecify.annotations.Nullable;
  * until then: the old cluster may still be running, and a sealed reply cannot be taken back.
  */
 final class Restoration {
-    /** Leaves room for a million changes a second, and keeps positions within the 53 bits that JSON readers hold. */
-    private static final int POSITION_SHIFT = 20;
-
-    /** A cluster with no past takes one of these ranges of positions. All have 15 digits at most, and lie below any restored cluster's. */
-    private static final int RANGES = 1 << 17;
-
-    private static final int RANGE_SHIFT = 32;
 
     /** More versions than a window can get in one cluster. */
     private static final long VERSIONS_AN_ERA = 1_000_000;
@@ -205,9 +198,9 @@ final class Restoration {
     /** The old cluster's feed went on after the backup, and a reader that followed it must miss nothing of this one. */
     long leastPosition() {
         if (wanted) {
-            return takenThroughS() << POSITION_SHIFT;
+            return FeedPositions.afterRestoreAt(takenThroughS());
         }
-        return ownPositions && progress.firstTickS() > 0 ? (1 + progress.firstTickS() % RANGES) << RANGE_SHIFT : 0;
+        return ownPositions && progress.firstTickS() > 0 ? FeedPositions.afterFoundingAt(progress.firstTickS()) : 0;
     }
 
     void useOwnPositions() {
@@ -217,7 +210,9 @@ final class Restoration {
     /** Whether neither this cluster, whose feed ends at {@code newest}, nor one that it is restored from can have given it out. */
     boolean isForeign(long position, long newest) {
         boolean belowOwn = position > 0 && position < leastPosition();
-        return !isAwaited() && (position > Math.max(newest, leastPosition()) || (belowOwn && !wanted));
+        return !isAwaited()
+                && (position > Math.max(newest, leastPosition())
+                        || (belowOwn && !FeedPositions.mayBeOf(eras(), position)));
     }
 
     /** Whether a cluster gave it to an adjustment that its archive lacks. That is billed again, so its reader would have it twice. */
@@ -229,7 +224,7 @@ final class Restoration {
                 Long restoredAtS = eras.get(i).restoredAtS();
                 return eras.get(i).archivedThroughS() != null
                         && restoredAtS != null
-                        && position < restoredAtS << POSITION_SHIFT;
+                        && position < FeedPositions.afterRestoreAt(restoredAtS);
             }
             Era.Corrections made = eras.get(i).corrections();
             inherited = made == null ? 0 : made.inheritedPosition();
@@ -327,7 +322,7 @@ final class Restoration {
             if (parser.isFromArchive()) {
                 newestEventS = slice.forgottenThroughS();
             }
-            if (start != null && !nothingLost && !parser.isFromArchive()) {
+            if (start != null && !nothingLost) {
                 doubt(start, slice, revisions);
             }
             // However old the file is, its windows get a whole retention here.
@@ -347,16 +342,28 @@ final class Restoration {
         if (!isAtSecondVersion() || progress.group().isLedgerShard()) {
             return;
         }
+        if (parser.isFromArchive()) {
+            Long forgetsForS = start.forgetsForS();
+            if (forgetsForS != null) {
+                revisions.take(new Revise.GiveUp(
+                        Flaw.ofResends(start.history().newest().timeS(), resendsUntilS(forgetsForS), settings)));
+            }
+            return;
+        }
         boolean knowsResends = slice.forgottenThroughS() != Long.MAX_VALUE
                 && progress.routing().neverOpened();
-        long resendsUntilS =
-                knowsResends ? 0 : acceptableThroughS() + start.retention().rememberS() + settings.maxFutureS();
+
         Flaw.ofRestore(
                         Math.min(start.history().newest().timeS(), takenThroughS()),
                         acceptableThroughS() + 1,
-                        resendsUntilS,
+                        knowsResends ? 0 : resendsUntilS(start.retention().rememberS()),
                         settings)
                 .forEach(flaw -> revisions.take(new Revise.GiveUp(flaw)));
+    }
+
+    /** The old cluster would have known a resend with an earlier time. */
+    private long resendsUntilS(long rememberS) {
+        return acceptableThroughS() + rememberS + settings.maxFutureS();
     }
 
     /** The events of a window that a jump sealed too soon are sent again, so its adjustments must go with its rows. */

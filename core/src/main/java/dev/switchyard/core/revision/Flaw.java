@@ -18,6 +18,9 @@ public record Flaw(
         Cells cells,
         boolean inherited,
         @Nullable String owner) {
+    /** For how long after its last window the log is kept for it. Nothing gives a flaw up, and a long log slows every move of a replica. */
+    public static final long LOG_KEPT_S = 7 * 86_400;
+
     public enum Cause {
         RESTATEMENT("%s is restated only in part, since `restate` was abandoned"),
         RECOMPUTE("the backfills of %s are as a replaced build made them, since restating them was abandoned"),
@@ -60,11 +63,13 @@ public record Flaw(
         Cells before = Cells.overlapping(
                 Long.MIN_VALUE / EventFormat.NANOS_PER_SECOND, backedUpS, settings.windowsS(), Tenants.ALL);
         Flaw corrections = new Flaw(Cause.LATER_CORRECTIONS, before, true, null);
-        if (resendsUntilS <= completeFromS) {
-            return List.of(corrections);
-        }
-        Cells after = Cells.overlapping(completeFromS, resendsUntilS, settings.windowsS(), Tenants.ALL);
-        return List.of(corrections, new Flaw(Cause.RESENDS, after, true, null));
+        return resendsUntilS <= completeFromS
+                ? List.of(corrections)
+                : List.of(corrections, ofResends(completeFromS, resendsUntilS, settings));
+    }
+
+    public static Flaw ofResends(long fromS, long untilS, Settings settings) {
+        return new Flaw(Cause.RESENDS, Cells.overlapping(fromS, untilS, settings.windowsS(), Tenants.ALL), true, null);
     }
 
     /** Whether nothing is known to be wrong, so that an operator's word ends it. */

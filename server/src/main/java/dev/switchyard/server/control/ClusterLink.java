@@ -81,6 +81,11 @@ public interface ClusterLink {
     /** Whether a node with a replica of the group has no memory for more identities. */
     boolean isOnFullNode(GroupId group);
 
+    /** False if any node's is known not to be {@linkplain dev.switchyard.core.control.cluster.Heartbeat.Disk#leavesAmpleRoom ample}. */
+    default boolean disksAreAmple() {
+        return true;
+    }
+
     /** What a token allows; null if it is unknown or revoked. */
     @Nullable
     Grant authenticate(String token);

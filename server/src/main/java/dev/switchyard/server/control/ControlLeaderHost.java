@@ -223,7 +223,8 @@ final class ControlLeaderHost {
         Encoder out = writer.update(view(), poll.has())
                 .putJson(leader.clockNews(Loops.nowMs()))
                 .putJson(leader.takeErrands(poll.node()))
-                .putJson(leader.fullNodes(Loops.nowMs()));
+                .putJson(leader.fullNodes(Loops.nowMs()))
+                .putBoolean(leader.disksAreAmple(Loops.nowMs()));
         poll.reply().complete(out.bytes());
     }
 

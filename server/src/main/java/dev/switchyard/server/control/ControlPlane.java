@@ -318,6 +318,11 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     }
 
     @Override
+    public boolean disksAreAmple() {
+        return poller.disksAreAmple();
+    }
+
+    @Override
     public boolean isOnFullNode(GroupId group) {
         Set<String> full = poller.fullNodes();
         return !full.isEmpty() && copy.get().roster().nodesOf(group).stream().anyMatch(full::contains);

@@ -56,6 +56,7 @@ final class Poller implements AutoCloseable {
     private volatile long heardMs = -NodeReports.DOWN_AFTER_MS;
 
     private volatile Set<String> fullNodes = Set.of();
+    private volatile boolean disksAreAmple = true;
     private @Nullable ScheduledFuture<?> nextPulse;
     private long searchAtMs;
     private long peekAtMs;
@@ -96,6 +97,10 @@ final class Poller implements AutoCloseable {
     /** The nodes without memory for more identities, as the leader last said. */
     Set<String> fullNodes() {
         return fullNodes;
+    }
+
+    boolean disksAreAmple() {
+        return disksAreAmple;
     }
 
     /** Asks a few other nodes for their copies, and completes when each has answered or failed. */
@@ -189,6 +194,7 @@ final class Poller implements AutoCloseable {
             poll(address);
             steward.run(List.of(in.getJson(ReplicaInstruction[].class)));
             fullNodes = Set.of(in.getJson(String[].class));
+            disksAreAmple = in.hasMore() && in.getBoolean(); // Release 0.5 neither sends nor reads it.
         }
     }
 

@@ -18,7 +18,10 @@ import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Widths;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.archive.RestoreRoutes;
@@ -238,6 +241,25 @@ public final class BackupRoutes {
                                 .thenCompose(paused -> offer(slice, tries - 1)));
     }
 
+    /** At the first cluster version, the ledger cannot record what a file may lack. A restore that is under way goes on. */
+    private CompletableFuture<?> requireDoubtsCanBeKept(RestoreSlice slice) {
+        Routing routing = link.timeline().routing();
+        if (slice.offset() > 0 || slice.bytes().isEmpty() || (slice.nothingLost() && routing.neverOpened())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        Epoch raised = routing.epochs().stream()
+                .filter(epoch -> epoch.clusterVersion() >= ClusterVersion.SECOND)
+                .findFirst()
+                .orElseThrow(() -> new Problem(
+                        409, "an earlier release founded this cluster; first run `switchyard upgrade finalize`"));
+        return adjustments.cut().thenAccept(cut -> {
+            // A ledger with no epoch gets them all before its first tick.
+            if (cut.epoch() > 0 && cut.epoch() < raised.number()) {
+                throw new Problem(503, "the ledger has yet to hear of `upgrade finalize`");
+            }
+        });
+    }
+
     private CompletableFuture<Response> restore(Request request) {
         String backup = request.text("backup");
         if (!backup.matches("[0-9a-f]{64}")) {
@@ -261,7 +283,8 @@ public final class BackupRoutes {
                         link.timeline().timeS(),
                         request.body())
                 .withIdentitiesAfter(request.number("forgotten_through", 0, Long.MAX_VALUE, Long.MAX_VALUE));
-        return link.beginRestoreOfFile()
+        return requireDoubtsCanBeKept(slice)
+                .thenCompose(ready -> link.beginRestoreOfFile())
                 .thenCompose(begun -> offer(slice, FIRST_TICK_TRIES))
                 .thenApply(progress -> {
                     if (progress.refusal() != null) {

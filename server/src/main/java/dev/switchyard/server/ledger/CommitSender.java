@@ -27,6 +27,7 @@ public final class CommitSender implements AutoCloseable {
     private final RemoteLedger ledger;
     private final LastingFailures failures;
     private final LogForMending forMending;
+    private final LogForFlaws forFlaws;
     private final Loop loop = new Loop("commits");
     private final Map<GroupId, CommitLine> lines = new HashMap<>();
     private final AtomicLong queuedBytes = new AtomicLong();
@@ -35,6 +36,8 @@ public final class CommitSender implements AutoCloseable {
         this.ledger = ledger;
         this.failures = failures;
         forMending = new LogForMending(ledger::summary, Loop::nowMs);
+        forFlaws = new LogForFlaws(() ->
+                ledger.adjustments().cut().thenApply(cut -> cut.unfinished().flaws()));
         loop.every(CommitLine.LOOK_EVERY_MS, () -> lines.values().forEach(CommitLine::refreshIfOld));
     }
 
@@ -65,6 +68,10 @@ public final class CommitSender implements AutoCloseable {
     /** What the logs must keep beside what their cursors say. */
     public LogForMending forMending() {
         return forMending;
+    }
+
+    public LogForFlaws forFlaws() {
+        return forFlaws;
     }
 
     /** See {@link TotalsSoFar}. */

@@ -196,6 +196,13 @@ final class Leadership implements CommitLine.Subscriber {
                 - node.link().retention().keptLogS(node.settings());
         long archivedS = node.link().archivedThroughS(partition);
         long neededS = Math.min(cursors.settledS(), node.sender().forMending().neededAfterS(known, node.settings()));
+        if (node.link().disksAreAmple()) {
+            neededS = Math.min(
+                    neededS,
+                    node.sender()
+                            .forFlaws()
+                            .neededAfterS(cursors.timeS(), node.link().retention(), node.settings()));
+        }
         leader.allowTrimBefore(Math.min(Math.min(neededS, archivedS), expiredS));
         ownersLagS = cursors.ownersS() == 0 ? 0 : cursors.timeS() - cursors.ownersS();
         heldS = cursors.settledS() == 0 ? 0 : cursors.timeS() - cursors.settledS();

@@ -737,9 +737,6 @@ class RestoreTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restored cluster takes any position below its own",
-            withExceptions = AssertionError.class)
     void aRestoredClusterRefusesAStrangersPosition() throws IOException {
         long strangers = withOwnPositions(HOUR_S + 1).state.reads().position();
         Ledger fresh = new Ledger(SETTINGS, true, "v2", HOUR_S + 7200);
@@ -764,6 +761,26 @@ class RestoreTest {
         assertThat(later.state.reads().isForeign(earlier, later.state.reads().position()))
                 .as("%d is refused", earlier)
                 .isTrue();
+    }
+
+    @Test
+    void everyAncestorsPositionsStayGoodAlsoThoseFromAfterItsBackup() throws IOException {
+        Ledger first = withOwnPositions(HOUR_S);
+        Ledger second = new Ledger(SETTINGS, true, "v1", HOUR_S + 7200);
+        second.restore(first.backup(), false);
+        second.runUntil(HOUR_S + DAY_S);
+        Ledger third = second.restoredFromArchiveAt(HOUR_S + 2 * DAY_S, Unfinished.NONE);
+        third.runUntil(HOUR_S + 3 * DAY_S);
+        Ledger fourth = new Ledger(SETTINGS, true, "v1", HOUR_S + 4 * DAY_S);
+        fourth.restore(third.backup(), false);
+        LedgerReads reads = fourth.state.reads();
+
+        for (Ledger ancestor : List.of(first, second, third)) {
+            long last = ancestor.state.reads().position();
+            assertThat(List.of(last, last + 1_000_000))
+                    .noneMatch(position -> reads.isForeign(position, reads.position()));
+            assertThat(reads.isForeign(last + (1L << 33), reads.position())).isTrue();
+        }
     }
 
     private Ledger withOwnPositions(long foundedS) throws IOException {

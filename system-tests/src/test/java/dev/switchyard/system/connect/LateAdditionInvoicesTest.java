@@ -100,7 +100,6 @@ class LateAdditionInvoicesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a flaw does not keep the log that could mend it", withExceptions = AssertionError.class)
     void aFlawedSpanCanBeRestatedAfterTheLogsRetention(@TempDir Path folder) throws Exception {
         Path signal = folder.resolve("add-now");
         String said;

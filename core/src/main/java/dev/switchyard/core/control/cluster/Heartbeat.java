@@ -86,6 +86,12 @@ public record Heartbeat(
     public record Disk(boolean low, long freeBytes, long reserveBytes, Map<GroupId, Long> replicaBytes) {
         public static final Disk ENDLESS = new Disk(false, Long.MAX_VALUE, 0, Map.of());
 
+        /** Whether its replicas could double without coming near the reserve. */
+        public boolean leavesAmpleRoom() {
+            return freeBytes - 2 * reserveBytes
+                    > replicaBytes.values().stream().mapToLong(Long::longValue).sum();
+        }
+
         public long bytesOf(GroupId group) {
             return replicaBytes.getOrDefault(group, 0L);
         }

@@ -216,6 +216,11 @@ public final class ControlLeader {
         return census.full(nowMs);
     }
 
+    /** Only then do logs outlast their retention for a flaw, which must never stop ingest. */
+    public boolean disksAreAmple(long nowMs) {
+        return census.allUp(nowMs).stream().allMatch(node -> node.beat().disk().leavesAmpleRoom());
+    }
+
     public boolean watchesLedger() {
         return state.config.livePlan() != null || repairs.needsLedger();
     }

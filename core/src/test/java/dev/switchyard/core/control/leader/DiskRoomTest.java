@@ -41,6 +41,18 @@ class DiskRoomTest {
     }
 
     @Test
+    void oneDiskWhoseReplicasCouldNotDoubleEndsTheKeepingOfLogsForFlawsLongBeforeItIsLow() {
+        rig.nodes.keySet().forEach(node -> leaveFree(node, 100));
+        rig.run(5);
+        assertThat(rig.leader.disksAreAmple(rig.nowMs)).isTrue();
+
+        leaveFree("n0", 5);
+        rig.run(5);
+        assertThat(rig.leader.disksAreAmple(rig.nowMs)).isFalse();
+        assertThat(rig.status().nodes()).noneMatch(Status.Node::diskLow);
+    }
+
+    @Test
     void aCopyThatIsUnderWayCountsAgainstItsNodesRoomAlsoForANewLeader() {
         rig.copying = false;
         rig.run(100);
