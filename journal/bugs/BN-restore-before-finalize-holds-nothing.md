@@ -10,4 +10,4 @@
 
 **Cost.** A standby must finish its upgrade first. It holds no history that could need the way back.
 
-**Test.** `UnconfirmedRestoreTest.aStandbyThatAnEarlierReleaseFoundedIsFinalizedFirst`.
+**Test.** `BackupRoutesTest`.

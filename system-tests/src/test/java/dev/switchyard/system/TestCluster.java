@@ -10,7 +10,6 @@ import dev.switchyard.cli.local.Poll;
 import dev.switchyard.cli.local.Ports;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
-import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.FirstJob;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
@@ -83,14 +82,9 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, T
     }
 
     public static TestCluster awaitingRestore(Settings settings) {
-        return awaitingRestore(settings, Charter.FORMAT);
-    }
-
-    public static TestCluster awaitingRestore(Settings settings, int charterFormat) {
         return new TestCluster(
                 3,
-                port -> new ClusterSpec(
-                        3, port, settings, Retention.defaults(settings), false, true, FirstJob.STOCK, charterFormat));
+                port -> new ClusterSpec(3, port, settings, Retention.defaults(settings), false, true, FirstJob.STOCK));
     }
 
     /** Adds JVM options for the nodes. Call it before they start. */

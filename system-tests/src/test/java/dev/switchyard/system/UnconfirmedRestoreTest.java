@@ -2,7 +2,6 @@ package dev.switchyard.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
@@ -12,17 +11,15 @@ import org.junit.jupiter.api.Test;
 /** What a restore cannot know keeps invoices incomplete, and shows in the status, until an operator has confirmed it. */
 class UnconfirmedRestoreTest extends ArchivedCluster {
     @Test
-    void aStandbyThatAnEarlierReleaseFoundedIsFinalizedFirst() throws IOException {
+    void aFileMayLackCorrections() throws IOException {
         found(4, 1);
         Window small = sendAndAwaitSealed();
         Path file = folder.resolve("backup");
         cluster.done("backup", file);
         Settings settings = cluster.settings();
         cluster.close();
-        cluster = TestCluster.awaitingRestore(settings, Charter.PREVIOUS_FORMAT).start();
+        cluster = TestCluster.awaitingRestore(settings).start();
 
-        assertThat(cluster.run("restore", file).exits(1).stderr()).contains("upgrade finalize");
-        cluster.done("upgrade", "finalize");
         cluster.done("restore", file);
 
         assertIncompleteUntil("--corrections", small);

@@ -188,12 +188,15 @@ public final class RestoreCommand extends ClusterCommand {
         }
         RestoreProgress done = uploadMended(backup, windows);
         warnOfUnfinished(backup);
+        if (nothingLost) {
+            warnOfOtherCode();
+        }
         BackupCommand.silence(backup.start()).ifPresent(out::note);
         if (!nothingLost) {
             out.note(
                     "Backfills and restatements that the old cluster made after " + backup.takenAt()
                             + " are not in the file. Nothing here can tell whether there were any, or whether an event is resent with a new time."
-                            + " So invoices count as incomplete until `switchyard confirm-restore`, unless this cluster still awaits `upgrade finalize`.");
+                            + " So invoices count as incomplete until `switchyard confirm-restore`, unless its nodes still run release 0.5.");
         }
         backup.start().waiting().stream()
                 .limit(3)
@@ -376,6 +379,15 @@ public final class RestoreCommand extends ClusterCommand {
                         + " --meters or --jar, or add --end-levels if that is meant");
             }
         }
+    }
+
+    private void warnOfOtherCode() {
+        BackupRecord.Start now = api().get("/v1/backup", BackupRecord.Start.class);
+        now.history().eras().stream().filter(era -> era.clusterId() != null).reduce((older, newer) -> newer).stream()
+                .flatMap(moved -> moved.ownersLeftBehind(now.settings()))
+                .forEach(owner -> out.note(
+                        "The old cluster's %s had another jar or other settings than v1 here, so backfills into its windows wait for: switchyard restate %s --with VERSION --later-backfills"
+                                .formatted(owner.version(), owner.target().options())));
     }
 
     private void warnOfLevelsInDoubt() {

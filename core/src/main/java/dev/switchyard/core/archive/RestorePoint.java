@@ -283,7 +283,7 @@ public final class RestorePoint {
                 old.clusterId(),
                 old.settings(),
                 retention,
-                old.history().relivedFrom(relivedFromS(), throughS),
+                old.history().with(jobs()).relivedFrom(relivedFromS(), throughS),
                 old.adjustedThrough(),
                 0,
                 unfinished,

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.switchyard.core.ledger.reply.Sealing;
+import dev.switchyard.core.revision.AbsentOwners;
 import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.timeline.Routing;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  *     restore, which billed those windows' backfills again.
  * @param restoredAtS when that restore began; null if it is not recorded
  * @param corrections null if the backup does not say, as in releases up to 0.3
+ * @param builds null if the backup does not say, as before the second cluster version
  */
 public record Era(
         long timeS,
@@ -44,7 +46,8 @@ public record Era(
         @Nullable Corrections corrections,
         @Nullable Long relivedFromS,
         @Nullable Long archivedThroughS,
-        @Nullable Long restoredAtS) {
+        @Nullable Long restoredAtS,
+        @Nullable EraBuilds builds) {
     /**
      * With the routing, this decides how an invoice reads the incomplete windows that the cluster sealed.
      *
@@ -86,7 +89,19 @@ public record Era(
             @Nullable String clusterId,
             long foundedS,
             @Nullable Corrections corrections) {
-        this(timeS, routing, committedS, holds, completeFromS, clusterId, foundedS, corrections, null, null, null);
+        this(
+                timeS,
+                routing,
+                committedS,
+                holds,
+                completeFromS,
+                clusterId,
+                foundedS,
+                corrections,
+                null,
+                null,
+                null,
+                null);
     }
 
     Era relivedFrom(long startS, long throughS) {
@@ -101,7 +116,8 @@ public record Era(
                 corrections,
                 startS,
                 throughS,
-                null);
+                null,
+                builds);
     }
 
     public Era restoredAt(long begunS) {
@@ -116,7 +132,8 @@ public record Era(
                 corrections,
                 relivedFromS,
                 archivedThroughS,
-                begunS);
+                begunS,
+                builds);
     }
 
     public boolean handsOnEventsOf(Window window) {
@@ -135,7 +152,8 @@ public record Era(
                 corrections,
                 relivedFromS,
                 archivedThroughS,
-                restoredAtS);
+                restoredAtS,
+                builds);
     }
 
     Era with(Corrections made) {
@@ -150,7 +168,37 @@ public record Era(
                 made,
                 relivedFromS,
                 archivedThroughS,
-                restoredAtS);
+                restoredAtS,
+                builds);
+    }
+
+    public Era with(EraBuilds known) {
+        return new Era(
+                timeS,
+                routing,
+                committedS,
+                holds,
+                completeFromS,
+                clusterId,
+                foundedS,
+                corrections,
+                relivedFromS,
+                archivedThroughS,
+                restoredAtS,
+                known);
+    }
+
+    /** The start of its first window of the largest size that may not have sealed. */
+    public long firstUnsealedS(Settings settings) {
+        return relivedFromS != null
+                ? relivedFromS
+                : Sealing.firstUnsealedS(Math.min(timeS, sealedThroughS()), settings);
+    }
+
+    /** The owners whose code the cluster after a planned move did not have. The large window that was open then is that one's own. */
+    public Stream<Head> ownersLeftBehind(Settings settings) {
+        return AbsentOwners.named(
+                builds == null ? List.of() : builds.leftBehind(), routing, firstUnsealedS(settings), settings);
     }
 
     Era holding(Map<String, Map<String, Long>> held) {
@@ -165,7 +213,8 @@ public record Era(
                 corrections,
                 relivedFromS,
                 archivedThroughS,
-                restoredAtS);
+                restoredAtS,
+                builds);
     }
 
     /** Without whatever it had sealed after that time. */
@@ -183,7 +232,8 @@ public record Era(
                         corrections,
                         relivedFromS,
                         archivedThroughS,
-                        restoredAtS);
+                        restoredAtS,
+                        builds);
     }
 
     public Stream<Head> heads() {

@@ -2,6 +2,7 @@ package dev.switchyard.core.backup;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import dev.switchyard.core.control.Jobs;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
 import java.util.ArrayList;
@@ -52,6 +53,11 @@ public record History(
     /** With the corrections of its own cluster. */
     public History with(Era.Corrections corrections) {
         return withNewest(newest().with(corrections));
+    }
+
+    /** With the builds of its own cluster. */
+    public History with(Jobs jobs) {
+        return withNewest(newest().with(EraBuilds.of(jobs, newest().routing())));
     }
 
     /** See {@link Era#relivedFromS}. */

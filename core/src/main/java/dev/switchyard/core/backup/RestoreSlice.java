@@ -3,6 +3,7 @@ package dev.switchyard.core.backup;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Some bytes of a backup on their way into the ledger, which takes them only if they are the next ones.
@@ -14,6 +15,7 @@ import dev.switchyard.protocol.Encoder;
  * @param dropLate whether the operator gives up the old cluster's unbilled late events, though nothing else is lost
  * @param sentS a log time by which the old cluster had stopped; 0 only in what releases up to 0.4 logged
  * @param forgottenThroughS the logs have been given the identity of every counted event with a later time
+ * @param heir as in {@link EraBuilds}; null before the second cluster version
  */
 public record RestoreSlice(
         String backup,
@@ -24,6 +26,7 @@ public record RestoreSlice(
         boolean dropLate,
         long sentS,
         long forgottenThroughS,
+        @Nullable String heir,
         Bytes bytes) {
     public static final int MAX_BYTES = 1024 * 1024;
 
@@ -33,6 +36,7 @@ public record RestoreSlice(
     private static final int DROP_LATE = 8;
     private static final int DATED = 16;
     private static final int WITH_IDENTITIES = 32;
+    private static final int WITH_HEIR = 64;
 
     public RestoreSlice(
             String backup,
@@ -42,11 +46,27 @@ public record RestoreSlice(
             boolean dropLate,
             long sentS,
             Bytes bytes) {
-        this(backup, offset, nothingLost, clocksJumped, true, dropLate, Math.max(1, sentS), Long.MAX_VALUE, bytes);
+        this(
+                backup,
+                offset,
+                nothingLost,
+                clocksJumped,
+                true,
+                dropLate,
+                Math.max(1, sentS),
+                Long.MAX_VALUE,
+                null,
+                bytes);
     }
 
     public RestoreSlice withIdentitiesAfter(long timeS) {
-        return new RestoreSlice(backup, offset, nothingLost, clocksJumped, needsProof, dropLate, sentS, timeS, bytes);
+        return new RestoreSlice(
+                backup, offset, nothingLost, clocksJumped, needsProof, dropLate, sentS, timeS, heir, bytes);
+    }
+
+    public RestoreSlice withHeir(@Nullable String code) {
+        return new RestoreSlice(
+                backup, offset, nothingLost, clocksJumped, needsProof, dropLate, sentS, forgottenThroughS, code, bytes);
     }
 
     /** If not, the command made some checks that the ledger makes now. */
@@ -63,11 +83,15 @@ public record RestoreSlice(
                         | (needsProof ? NEEDS_PROOF : 0)
                         | (dropLate ? DROP_LATE : 0)
                         | (isDated() ? DATED : 0)
-                        | (withIdentities ? WITH_IDENTITIES : 0));
+                        | (withIdentities ? WITH_IDENTITIES : 0)
+                        | (heir != null ? WITH_HEIR : 0));
         if (isDated()) {
             out.putVarint(sentS);
         }
-        return (withIdentities ? out.putVarint(forgottenThroughS) : out).putBytes(bytes);
+        if (withIdentities) {
+            out.putVarint(forgottenThroughS);
+        }
+        return (heir == null ? out : out.putString(heir)).putBytes(bytes);
     }
 
     public static RestoreSlice read(Decoder in) {
@@ -83,6 +107,7 @@ public record RestoreSlice(
                 (flags & DROP_LATE) != 0,
                 (flags & DATED) == 0 ? 0 : in.getVarint(),
                 (flags & WITH_IDENTITIES) == 0 ? Long.MAX_VALUE : in.getVarint(),
+                (flags & WITH_HEIR) == 0 ? null : in.getString(),
                 in.getBytes());
     }
 }

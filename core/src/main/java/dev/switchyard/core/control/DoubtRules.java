@@ -6,11 +6,13 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.ClusterVersion;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Stops a job that is caught keeping state or adding late, and has the ledger doubt all that it has computed. */
 public final class DoubtRules {
+
     /** A fence comes one {@link Build#HANDOVER_MS} after its build, and each new leader of control waits that long again. */
-    private static final long MOST_UNFENCED_S = 300;
+    public static final long MOST_UNFENCED_S = 300;
 
     private final ControlState state;
     private final String actor;
@@ -41,24 +43,21 @@ public final class DoubtRules {
                         Build.versionOf(id), id, "its job was caught as " + use.build() + ": " + use.error())));
     }
 
-    /**
-     * The builds with its jar and settings, and its version's earlier ones with its jar. Another version with other settings
-     * is spared, or a candidate that only turns a faulty feature on would stop its base.
-     */
     private List<String> sameJobAs(String id) {
-        List<JobVersion.JarBuild> all = state.config.versions().stream()
-                .filter(version -> version.stage() != Stage.LOADING)
-                .flatMap(JobVersion::jarBuilds)
-                .toList();
-        return all.stream()
-                .filter(caught -> caught.id().equals(id))
-                .flatMap(caught -> all.stream()
-                        .filter(other -> other.hasCodeOf(caught)
-                                || (other.jarSha256().equals(caught.jarSha256())
-                                        && Build.versionOf(other.id()).equals(Build.versionOf(id))
-                                        && Build.isOlder(other.id(), id))))
+        return withId(id)
+                .flatMap(caught -> jarBuilds().filter(caught::putsInDoubt))
                 .map(JobVersion.JarBuild::id)
                 .toList();
+    }
+
+    private Stream<JobVersion.JarBuild> jarBuilds() {
+        return state.config.versions().stream()
+                .filter(version -> version.stage() != Stage.LOADING)
+                .flatMap(JobVersion::jarBuilds);
+    }
+
+    private Stream<JobVersion.JarBuild> withId(String id) {
+        return jarBuilds().filter(build -> build.id().equals(id));
     }
 
     private void doubt(Change.LateUse use) {
@@ -79,7 +78,14 @@ public final class DoubtRules {
                 null);
         long fencedS = isPresent && state.unfenced().contains(use.version()) ? state.timeS() : fencedAtS(use);
         long sinceS = Math.max(0, fencedS - MOST_UNFENCED_S);
-        new RecomputeRules(state, actor).give(LedgerOrder.doubt(use.version(), state.timeS(), use.build(), sinceS));
+        String code = withId(use.build())
+                .filter(build -> state.timeline.routing().clusterVersion() >= ClusterVersion.SECOND)
+                .map(JobVersion.JarBuild::code)
+                .findAny()
+                .orElse(null);
+        new RecomputeRules(state, actor)
+                .give(LedgerOrder.doubt(use.version(), state.timeS(), use.build(), sinceS)
+                        .withCode(code));
     }
 
     /** The last fence that is no later than the build's own. A version's first build has none, and gets 0. */

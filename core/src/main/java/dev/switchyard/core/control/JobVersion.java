@@ -5,6 +5,7 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Json;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +27,26 @@ public record JobVersion(
 
     /** Enough of a build to tell whether another has its jar, or its settings too. */
     public record JarBuild(String id, String jarSha256, String settingsSha256) {
-        boolean hasCodeOf(JarBuild other) {
-            return jarSha256.equals(other.jarSha256) && settingsSha256.equals(other.settingsSha256);
+        public static JarBuild of(Build build) {
+            return new JarBuild(
+                    build.id(),
+                    Objects.requireNonNullElse(build.jarSha256(), "stock"),
+                    Tokens.sha256(Json.encode(build.settings())));
+        }
+
+        /** The same for two builds, of any clusters, that have one jar and the same settings. */
+        public String code() {
+            return jarSha256 + "/" + settingsSha256;
+        }
+
+        /**
+         * If this one is caught, so are the builds with its jar and settings, and its version's earlier ones with its jar. Another
+         * version with other settings is spared, or a candidate that only turns a faulty feature on would stop its base.
+         */
+        public boolean putsInDoubt(JarBuild other) {
+            return jarSha256.equals(other.jarSha256)
+                    && (settingsSha256.equals(other.settingsSha256)
+                            || (Build.versionOf(other.id).equals(Build.versionOf(id)) && Build.isOlder(other.id, id)));
         }
     }
 
@@ -63,10 +82,9 @@ public record JobVersion(
     }
 
     /** Oldest first, with its present one. */
-    Stream<JarBuild> jarBuilds() {
+    public Stream<JarBuild> jarBuilds() {
         return Stream.concat(
                 Stream.ofNullable(replaced).flatMap(List::stream),
-                Stream.ofNullable(build.jarSha256())
-                        .map(jar -> new JarBuild(build.id(), jar, Tokens.sha256(Json.encode(build.settings())))));
+                Stream.ofNullable(build.jarSha256()).map(jar -> JarBuild.of(build)));
     }
 }

@@ -6,6 +6,7 @@ import dev.switchyard.core.backup.BackupRecord.End;
 import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.backup.BackupRecord.Start;
 import dev.switchyard.core.backup.Era;
+import dev.switchyard.core.backup.EraBuilds;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
@@ -48,6 +49,7 @@ final class Restoration {
 
     private static final int NOTHING_LOST = 1;
     private static final int DATED = 2;
+    private static final int WITH_HEIR = 4;
 
     private final Settings settings;
     private final Progress progress;
@@ -62,6 +64,9 @@ final class Restoration {
 
     /** The log time at which the restore began; 0 if a release up to 0.4 began it. */
     private long begunS;
+
+    /** As in {@link EraBuilds}. */
+    private @Nullable String heir;
 
     private @Nullable String refusal;
 
@@ -84,6 +89,10 @@ final class Restoration {
         List<Era> eras = new ArrayList<>(start.history().eras());
         Era last =
                 start.history().newest().of(start.clusterId(), start.history().foundedS());
+        EraBuilds builds = last.builds();
+        if (builds != null && heir != null) {
+            last = last.with(builds.withHeir(heir));
+        }
         eras.set(eras.size() - 1, parser.isFromArchive() && isAtSecondVersion() ? last.restoredAt(begunS) : last);
         eras.replaceAll(era -> era.until(takenThroughS()));
         return eras;
@@ -249,6 +258,26 @@ final class Restoration {
             } catch (MalformedException e) {
                 refusal = e.getMessage();
             }
+            if (parser.hasEnded()) {
+                heir = slice.heir();
+                progress.routing().epochs().forEach(epoch -> doubtEarlierClusters(epoch.order(), archive, revisions));
+            }
+        }
+    }
+
+    /** If the order is for a build that was caught, the same code may have lost additions in any of them. */
+    void doubtEarlierClusters(@Nullable LedgerOrder order, SealedHistory archive, RevisionBook revisions) {
+        String code = order == null ? null : order.code();
+        if (code != null && !progress.group().isLedgerShard()) {
+            new EarlierAdditions(
+                            eras(),
+                            revisions.adjustments().through(inheritedPosition()),
+                            revisions.heads(),
+                            archive::headersAfter,
+                            settings)
+                    .flawsOf(code).stream()
+                            .filter(flaw -> !revisions.unfinished().flaws().contains(flaw))
+                            .forEach(flaw -> revisions.take(new Revise.GiveUp(flaw)));
         }
     }
 
@@ -494,10 +523,13 @@ final class Restoration {
 
     void write(Encoder out) {
         parser.write(out.putString(backup)
-                .putByte((nothingLost ? NOTHING_LOST : 0) | (begunS == 0 ? 0 : DATED))
+                .putByte((nothingLost ? NOTHING_LOST : 0) | (begunS == 0 ? 0 : DATED) | (heir == null ? 0 : WITH_HEIR))
                 .putFixed(newestEventS));
         if (begunS != 0) {
             out.putVarint(begunS);
+        }
+        if (heir != null) {
+            out.putString(heir);
         }
     }
 
@@ -509,5 +541,6 @@ final class Restoration {
         newestEventS = old ? Long.MAX_VALUE : in.getFixed();
         parser = BackupParser.read(in);
         begunS = (flags & DATED) == 0 ? 0 : in.getVarint();
+        heir = (flags & WITH_HEIR) == 0 ? null : in.getString();
     }
 }

@@ -70,6 +70,14 @@ public final class AbsentOwners {
                 .map(Head::afterRestore);
     }
 
+    /** Those owners of an earlier cluster, for its windows until that time. Their backfills wait too. */
+    public static Stream<Head> named(List<String> owners, Routing old, long untilS, Settings settings) {
+        return owners.stream()
+                .map(owner -> Head.ofAbsent(owner, Build.lastId(owner), spanOf(owner, old, 0, untilS, settings)))
+                .filter(head -> head.fromS() < head.untilS())
+                .map(Head::afterRestore);
+    }
+
     /**
      * A backup may be taken inside a large window. Status suggests the head's span, and a hand-over may not cut a window
      * that another head holds, so until then the span takes all of that large window.

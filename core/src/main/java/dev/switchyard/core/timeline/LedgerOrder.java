@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param sealedS for a replacement: which windows the ledger's root had sealed when it began to hold the rest
  * @param reach null in orders up to release 0.3, and in those that recompute nothing
  * @param waiver null unless it is one. Before the second cluster version, each took the guard from all of its version's windows.
+ * @param code of a build in doubt, so that earlier clusters' builds with it are doubted too. Null before the second cluster version.
  */
 public record LedgerOrder(
         Kind kind,
@@ -28,7 +29,8 @@ public record LedgerOrder(
         @Nullable Long replayAfterS,
         Map<String, Long> sealedS,
         @Nullable Reach reach,
-        @Nullable Waiver waiver) {
+        @Nullable Waiver waiver,
+        @Nullable String code) {
     public LedgerOrder(
             Kind kind,
             String version,
@@ -38,7 +40,7 @@ public record LedgerOrder(
             @Nullable Long replayAfterS,
             Map<String, Long> sealedS,
             @Nullable Reach reach) {
-        this(kind, version, atS, build, like, replayAfterS, sealedS, reach, null);
+        this(kind, version, atS, build, like, replayAfterS, sealedS, reach, null, null);
     }
 
     /**
@@ -109,6 +111,10 @@ public record LedgerOrder(
         return new LedgerOrder(Kind.DOUBT, version, atS, build, null, sinceS, Map.of(), null);
     }
 
+    public LedgerOrder withCode(@Nullable String known) {
+        return new LedgerOrder(kind, version, atS, build, like, replayAfterS, sealedS, reach, waiver, known);
+    }
+
     /** Whether it begins or ends a recompute. */
     public boolean concernsRecompute() {
         return kind == Kind.HOLD || kind == Kind.REPLACE || kind == Kind.RELEASE;
@@ -119,7 +125,7 @@ public record LedgerOrder(
     }
 
     public static LedgerOrder waive(String version, long atS, @Nullable Waiver waiver) {
-        return new LedgerOrder(Kind.WAIVE, version, atS, "", null, null, Map.of(), null, waiver);
+        return new LedgerOrder(Kind.WAIVE, version, atS, "", null, null, Map.of(), null, waiver, null);
     }
 
     /** Whether it takes an earlier epoch's guard from a window that ends then. */

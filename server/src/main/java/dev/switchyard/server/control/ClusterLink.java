@@ -1,6 +1,7 @@
 package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.control.Jobs;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.clock.ClockTrouble;
@@ -38,6 +39,8 @@ public interface ClusterLink {
 
     /** The build of each version that is not retired. */
     Map<String, Build> builds();
+
+    Jobs jobs();
 
     /** By the id that a restated span names, the builds that outlast their version's patches and its retirement. */
     Map<String, Build> keptBuilds();

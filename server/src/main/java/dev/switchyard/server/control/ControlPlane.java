@@ -214,6 +214,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     }
 
     /** Read it after the {@link #timeline}, so that it has every version that those epochs name. */
+    @Override
     public Jobs jobs() {
         return Jobs.of(copy.get().config());
     }

@@ -6,6 +6,7 @@ import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.Era;
+import dev.switchyard.core.backup.EraBuilds;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.core.backup.RestoreProgress;
@@ -36,8 +37,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The calls behind {@code switchyard backup} and {@code switchyard restore}. */
 public final class BackupRoutes {
@@ -167,6 +170,9 @@ public final class BackupRoutes {
 
     private Response start(Optional<History> found, Cut cut, List<Optional<LogDue>> dues) {
         History history = required(found);
+        if (history.newest().routing().clusterVersion() >= ClusterVersion.SECOND) {
+            history = history.with(link.jobs());
+        }
         long sealedS = history.newest().sealedThroughS();
         int logsAhead = (int) dues.stream()
                 .filter(due -> due.map(LogDue::dueS).orElse(LogDue.UNKNOWN) > sealedS)
@@ -241,9 +247,19 @@ public final class BackupRoutes {
                                 .thenCompose(paused -> offer(slice, tries - 1)));
     }
 
-    /** At the first cluster version, the ledger cannot record what a file may lack. A restore that is under way goes on. */
-    private CompletableFuture<?> requireDoubtsCanBeKept(RestoreSlice slice) {
+    /** The code that this cluster gives a backfill from before its founding. */
+    private @Nullable String billerOfThePast() {
         Routing routing = link.timeline().routing();
+        return routing.clusterVersion() < ClusterVersion.SECOND
+                ? null
+                : EraBuilds.of(link.jobs(), routing)
+                        .billers()
+                        .get(routing.epochs().get(0).owner(0));
+    }
+
+    /** At the first cluster version, the ledger cannot record what a file may lack. A restore that is under way goes on. */
+    static CompletableFuture<?> requireDoubtsCanBeKept(
+            RestoreSlice slice, Routing routing, Supplier<CompletableFuture<Long>> ledgersEpoch) {
         if (slice.offset() > 0 || slice.bytes().isEmpty() || (slice.nothingLost() && routing.neverOpened())) {
             return CompletableFuture.completedFuture(null);
         }
@@ -252,9 +268,9 @@ public final class BackupRoutes {
                 .findFirst()
                 .orElseThrow(() -> new Problem(
                         409, "an earlier release founded this cluster; first run `switchyard upgrade finalize`"));
-        return adjustments.cut().thenAccept(cut -> {
+        return ledgersEpoch.get().thenAccept(epoch -> {
             // A ledger with no epoch gets them all before its first tick.
-            if (cut.epoch() > 0 && cut.epoch() < raised.number()) {
+            if (epoch > 0 && epoch < raised.number()) {
                 throw new Problem(503, "the ledger has yet to hear of `upgrade finalize`");
             }
         });
@@ -282,8 +298,12 @@ public final class BackupRoutes {
                         request.flag("drop_late"),
                         link.timeline().timeS(),
                         request.body())
-                .withIdentitiesAfter(request.number("forgotten_through", 0, Long.MAX_VALUE, Long.MAX_VALUE));
-        return requireDoubtsCanBeKept(slice)
+                .withIdentitiesAfter(request.number("forgotten_through", 0, Long.MAX_VALUE, Long.MAX_VALUE))
+                .withHeir(request.flag("nothing_lost") ? billerOfThePast() : null);
+        return requireDoubtsCanBeKept(
+                        slice,
+                        link.timeline().routing(),
+                        () -> adjustments.cut().thenApply(Cut::epoch))
                 .thenCompose(ready -> link.beginRestoreOfFile())
                 .thenCompose(begun -> offer(slice, FIRST_TICK_TRIES))
                 .thenApply(progress -> {

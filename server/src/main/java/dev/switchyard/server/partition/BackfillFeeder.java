@@ -188,10 +188,13 @@ final class BackfillFeeder implements Backfiller.Host {
         String with = restated.hasUnknownBuild()
                 ? "in windows that release 0.3 may have restated with %s, which it did not record (name the version for each part of the span"
                         .formatted(restated.version())
-                : restated.namesAbsentOwner()
-                        ? "with a former build of %s, which owned its window and defines levels that its successor does not (name a version that defines them"
+                : restated.namesAbsentOwner() && restated.cameWithBackup()
+                        ? "with the build of %s, which owned its window before a move (name a version with its prices and levels"
                                 .formatted(restated.version())
-                        : "with build %s, which restated its window (name another".formatted(restated.build());
+                        : restated.namesAbsentOwner()
+                                ? "with a former build of %s, which owned its window and defines levels that its successor does not (name a version that defines them"
+                                        .formatted(restated.version())
+                                : "with build %s, which restated its window (name another".formatted(restated.build());
         String task = "%s %s with: switchyard restate %s --with VERSION --later-backfills)"
                 .formatted(task(COMPUTE), with, restated.target().options());
         keptBuildTasks.add(task);

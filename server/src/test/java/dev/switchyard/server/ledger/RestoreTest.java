@@ -394,6 +394,7 @@ class RestoreTest {
                 false,
                 0,
                 Long.MAX_VALUE,
+                null,
                 Bytes.of(withSealedHour().backup())));
         standby.restart();
 
@@ -455,7 +456,8 @@ class RestoreTest {
         byte[] ofOldRelease = old.backup();
         assertThat(fresh.restore(ofOldRelease, true).refusal()).contains("needs proof");
 
-        fresh.apply(new RestoreSlice("a", 0, true, false, false, false, 0, Long.MAX_VALUE, Bytes.of(ofOldRelease)));
+        fresh.apply(
+                new RestoreSlice("a", 0, true, false, false, false, 0, Long.MAX_VALUE, null, Bytes.of(ofOldRelease)));
         assertThat(fresh.state.reads().restoreProgress().done())
                 .as("what an old release logged does as it did")
                 .isTrue();

@@ -2,6 +2,7 @@ package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.control.Jobs;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.level.HeapCheckpoints;
 import dev.switchyard.core.restate.Mender;
@@ -119,6 +120,7 @@ final class Gateway {
                     case "latestRealTimeMs" -> OptionalLong.of(world.realMs());
                     case "isInTouch" -> true;
                     case "retention" -> node.retention();
+                    case "jobs" -> Jobs.of(node.config());
                     case "lateUses" -> Map.of();
                     case "past", "beginRestoreOfFile" -> InvocationHandler.invokeDefault(link, method);
                     default -> throw new UnsupportedOperationException(method.toString());

@@ -124,7 +124,8 @@ class LateAdditionInvoicesTest {
             TestCluster.await(
                     "the retention is long past",
                     () -> cluster.status().logTime().isAfter(expired));
-            said = cluster.run("restate", "--from", from, "--to", from.plusSeconds(2), "--with", "v1", "--json")
+            Instant large = from.minusSeconds(from.getEpochSecond() % 4);
+            said = cluster.run("restate", "--from", large, "--to", large.plusSeconds(4), "--with", "v1", "--json")
                     .stderr();
         } catch (AssertionError e) {
             throw new IllegalStateException("the set-up failed", e);
