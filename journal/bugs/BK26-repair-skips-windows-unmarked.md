@@ -8,6 +8,10 @@
 
 **Fix.** Those cells get a flaw. A recompute that reaches them ends it, and so does a restatement.
 
-**Cost.** From cluster version 2, their invoices are incomplete, and without an archive they may stay so. Windows still seal while a base's patch is refused, since a refused command must change nothing.
+**Cost.** From cluster version 2, their invoices are incomplete, and without an archive they may stay so.
 
-**Test.** `UnfinishedRecomputeTest.aRepairLeavesIncompleteTheUnguardedWindowsThatItHasNoLogFor`.
+**The refused patch.** `patch --recompute` of a base was refused while a candidate with copies of its rows was in another recompute, and meanwhile its windows sealed with the old build.
+Now it is taken: its windows are held at once, and its build stays on trial until the copies are held too. It waits for as long as the other recompute, and is still refused if another patch is waiting so.
+`rollback --recompute` has no trial, so it is refused as before; `rollback` and then `patch --like BASE --recompute` do the same, and wait.
+
+**Test.** `UnfinishedRecomputeTest.aRepairLeavesIncompleteTheUnguardedWindowsThatItHasNoLogFor` and `RecomputeRulesTest.aWaitingRecomputeOfABaseRunsOnceTheCopiesOfItsRowsAreHeld`.

@@ -2,7 +2,6 @@ package dev.switchyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Outcome;
@@ -121,16 +120,16 @@ final class Bills {
 
     /** The tenant's adjusted sum, once the window has sealed and is fit for an invoice. */
     BigDecimal invoice(String tenant, Window window) {
-        return new BigDecimal(adjustedTotals(tenant, window).at("/0/sum").asText());
-    }
-
-    JsonNode adjustedTotals(String tenant, Window window) {
         seal(window);
         run(30);
-        ApiCall.Reply reply = answer(each -> simulation.client.call(
-                ApiCall.to("/v1/usage").with("tenant", tenant).between(window.startS(), window.endS()), each));
+        ApiCall.Reply reply = usage(tenant, window);
         assertThat(reply.isOk()).as("%s", reply).isTrue();
-        return reply.json().path("adjusted_totals");
+        return new BigDecimal(reply.json().at("/adjusted_totals/0/sum").asText());
+    }
+
+    ApiCall.Reply usage(String tenant, Window window) {
+        return answer(each -> simulation.client.call(
+                ApiCall.to("/v1/usage").with("tenant", tenant).between(window.startS(), window.endS()), each));
     }
 
     void await(BooleanSupplier done) {

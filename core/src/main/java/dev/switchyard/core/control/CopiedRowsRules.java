@@ -46,6 +46,13 @@ final class CopiedRowsRules {
 
     /** @param unfinished as {@link Change.Order#held} */
     void holdCopiesOf(String base, @Nullable Map<String, Long> sealedS, List<String> unfinished) {
+        Refusal.ifAny(holdWhatCanBe(base, sealedS, unfinished));
+    }
+
+    /** Returns why some copies cannot be held yet; null if all are. */
+    @Nullable
+    String holdWhatCanBe(String base, @Nullable Map<String, Long> sealedS, List<String> unfinished) {
+        String obstacle = null;
         for (GuardTerms terms : recomputes().activeGuards(sealedS == null ? Map.of() : sealedS)) {
             LedgerOrder last = recomputes().lastOrder(terms.candidate());
             if (!terms.base().equals(base)
@@ -61,33 +68,26 @@ final class CopiedRowsRules {
             }
             boolean held = last.kind() == LedgerOrder.Kind.HOLD;
             if (!last.repairsOnly()) {
-                holdAfterOwnRecompute(terms, last, sealedS);
+                if (last.kind() == LedgerOrder.Kind.RELEASE) {
+                    repair(terms, sealedS, state.logKeptAfterS());
+                } else if (!recomputes().guardsCopies(terms, state.config)) {
+                    obstacle = "%s's new build is loading, and its windows have %s's rows; try again once that is done"
+                            .formatted(terms.candidate(), base);
+                }
                 continue;
             }
             // A repair from this base begins again for all of its guards. One from another base cannot take these in.
             boolean ended = !held
                     && (sealedS.getOrDefault(terms.candidate(), 0L) > last.atS()
                             || !unfinished.contains(terms.candidate()));
-            Refusal.unless(
-                    ended || base.equals(last.like()),
-                    "%s's windows are taking %s's rows, and must then take %s's; try again once that is done"
-                            .formatted(terms.candidate(), last.like(), base));
-            if (!held) {
+            if (!ended && !base.equals(last.like())) {
+                obstacle = "%s's windows are taking %s's rows, and must then take %s's; try again once that is done"
+                        .formatted(terms.candidate(), last.like(), base);
+            } else if (!held) {
                 repair(terms, sealedS, state.logKeptAfterS());
             }
         }
-    }
-
-    /** The candidate's own recompute replaces the copies, unless its build fails to load. Then they would be free to seal. */
-    private void holdAfterOwnRecompute(GuardTerms terms, LedgerOrder last, Map<String, Long> sealedS) {
-        if (last.kind() == LedgerOrder.Kind.RELEASE) {
-            repair(terms, sealedS, state.logKeptAfterS());
-        } else if (last.kind() == LedgerOrder.Kind.HOLD) {
-            Refusal.unless(
-                    VersionRules.deployed(state.config, terms.candidate()).trial() == null,
-                    "%s's new build is loading, and its windows have %s's rows; try again once that is done"
-                            .formatted(terms.candidate(), terms.base()));
-        }
+        return obstacle;
     }
 
     /** The base's present build computes the guard's rows again, if an older one may have made some of them. */

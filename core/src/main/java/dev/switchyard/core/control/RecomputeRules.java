@@ -45,14 +45,31 @@ final class RecomputeRules {
             }
         }
         Outcome patched = versions.patch(patch);
-        copies().holdCopiesOf(version, order);
+        String obstacle = copies().holdWhatCanBe(version, sealedS, order.held());
         if (scope.replayAfterS() == null
                 && state.timeline.routing().newest().owners().containsKey(version)) {
             // The guard may end before the new build runs. This keeps the log for the windows that follow.
             scope = new Scope(scope.needed(), state.timeS(), null);
         }
         hold(version, patched.reply().path("build").asText(), like, scope, supersedes);
+        if (obstacle != null) {
+            awaitRepair(version, obstacle, sealedS);
+        }
         return recomputing(patched, version);
+    }
+
+    /** Its windows are held from now on, and its build runs once the copies are too. Two such builds could wait for each other. */
+    private void awaitRepair(String version, String obstacle, Map<String, Long> sealedS) {
+        Refusal.unless(
+                state.config.versions().stream()
+                        .filter(other -> other.trial() != null && !other.name().equals(version))
+                        .noneMatch(other -> recomputes().mustAwaitRepair(other.name(), state.config, sealedS)),
+                obstacle);
+        state.note(
+                actor,
+                "recompute",
+                version + "'s new build waits for the recompute of a version whose windows have its rows",
+                null);
     }
 
     Outcome rollback(Change.Order order) {

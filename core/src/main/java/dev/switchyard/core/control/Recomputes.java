@@ -48,10 +48,10 @@ public record Recomputes(Timeline timeline, Settings settings) {
         return last != null && last.kind() == LedgerOrder.Kind.HOLD ? last : null;
     }
 
-    /** Whether the version's last recompute, unless it was given up, replays the log with whichever build the version has. */
+    /** Whether the version's last recompute, unless it was given up, replays the log with whichever build the version has, or would after a patch. */
     public boolean runsOwnCode(String version) {
         LedgerOrder last = lastOrder(version);
-        return last != null && last.replayAfterS() != null && !last.repairsOnly();
+        return last != null && last.kind() != LedgerOrder.Kind.RELEASE && !last.repairsOnly();
     }
 
     /** Nodes trim no log meanwhile. */
@@ -149,6 +149,25 @@ public record Recomputes(Timeline timeline, Settings settings) {
                 && lastCopying(terms)
                         .filter(order -> !order.credited().build().equals(newest.id()))
                         .isPresent();
+    }
+
+    /** Whether the base's new build must not run yet, since windows with copies of its rows could seal as a mix of two builds. */
+    public boolean mustAwaitRepair(String base, Config config, Map<String, Long> sealedS) {
+        return activeGuards(sealedS).stream()
+                .filter(terms -> terms.base().equals(base) && config.builds().containsKey(terms.candidate()))
+                .anyMatch(terms -> hasCopiesOfOlderBuild(terms, config) && !guardsCopies(terms, config));
+    }
+
+    /** Whether the candidate's last order keeps the guard's copied rows from sealing. Its own recompute does, unless its build fails to load. */
+    boolean guardsCopies(GuardTerms terms, Config config) {
+        LedgerOrder last = lastOrder(terms.candidate());
+        if (last == null || last.kind() == LedgerOrder.Kind.RELEASE) {
+            return false;
+        }
+        boolean held = last.kind() == LedgerOrder.Kind.HOLD;
+        return last.repairsOnly()
+                ? held && terms.base().equals(last.like())
+                : !held || VersionRules.deployed(config, terms.candidate()).trial() == null;
     }
 
     /** The guard's last repair, if it only copied rows. */

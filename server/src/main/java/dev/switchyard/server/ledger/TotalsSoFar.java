@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads some of one window's rows with their adjustments, for the guard to measure a backfill's difference against. */
 public final class TotalsSoFar implements RowSink {
-    /** Past this it takes no further members of distinct rows, but for the backfill's own. */
+    /** Past this it takes no further members of distinct rows, but for the backfill's own and those that differ. */
     private static final long MOST_BYTES = 8 << 20;
 
     private final LedgerClient ledger;
@@ -60,7 +60,7 @@ public final class TotalsSoFar implements RowSink {
         if (exact) {
             // The account comes first, so that the ledger refuses a step which has seen only a part of another.
             return ledger.adjustmentsOf(new AdjustmentSpan(window, window.startS(), wanted, Long.MAX_VALUE, null, true))
-                    .thenAccept(page -> sink.leeway.addAll(page.leeway()))
+                    .thenAccept(page -> page.leeway().forEach(sink::add))
                     .thenCompose(read -> sink.adjust(all))
                     .thenCompose(read -> sink.withBothSides(window, rows));
         }
@@ -77,7 +77,7 @@ public final class TotalsSoFar implements RowSink {
     }
 
     private CompletableFuture<WindowSoFar> withBothSides(Window window, Bytes rows) {
-        leeway.forEach(used -> ofBase.addAll(RowReader.rowsWhere(this::isWanted, used.rows())));
+
         Bytes own = totals.encode();
         Bytes base = ofBase.encode();
         return ledger.guardedSides(
@@ -97,6 +97,14 @@ public final class TotalsSoFar implements RowSink {
                     page.blocks().forEach(this::add);
                     return adjust(left.after(page));
                 });
+    }
+
+    /** Before any adjustment, so that the members which it may leave out are only those that both sides have. */
+    private void add(Leeway used) {
+        leeway.add(used);
+        Bytes wanted = RowReader.rowsWhere(this::isWanted, used.rows());
+        ofBase.addAll(wanted);
+        backfilled.addAll(wanted);
     }
 
     /** A mend changes only the owner's side. */

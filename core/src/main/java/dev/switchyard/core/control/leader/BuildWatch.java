@@ -5,6 +5,7 @@ import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.DoubtRules;
 import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.Past;
+import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
@@ -50,12 +51,22 @@ final class BuildWatch {
             if (build != null) {
                 loading.add(build.id());
                 judge(version.name(), first ? version.name() : version.trialName(), build.id(), nowMs)
+                        .filter(loaded -> loaded.error() != null || !mustAwaitRepair(version.name(), ledger))
                         .map(loaded -> withProgress(loaded, ledger))
                         .ifPresent(verdicts::add);
             }
         }
         sinceMs.keySet().retainAll(loading);
         return verdicts;
+    }
+
+    /** Until {@link RepairDriver} has held the copies of its version's rows, a build that has loaded stays on trial. */
+    private boolean mustAwaitRepair(String version, @Nullable LedgerSummary ledger) {
+        return new Recomputes(state.timeline, state.settings)
+                .mustAwaitRepair(
+                        version,
+                        state.config,
+                        ledger == null ? Map.of() : ledger.sealing().sealedS());
     }
 
     private static Change.Loaded withProgress(Change.Loaded loaded, @Nullable LedgerSummary ledger) {

@@ -7,6 +7,7 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.LaterChanges;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.control.TrailEntry;
 import dev.switchyard.core.control.leader.Status.Phase;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
@@ -352,6 +353,41 @@ class RecomputeRulesTest {
         repair(known().guards().get(0));
     }
 
+    /** A plain patch is refused. A recompute holds v1's windows at once, and keeps its build on trial. */
+    private void assertThatThePatchWaits(boolean recompute, String cause) {
+        String before = rig.state.config().builds().get("v1").id();
+        if (recompute) {
+            List<Outcome> replies = rig.send(patch("10", true));
+            rig.run(3);
+            assertThat(replies).isEmpty();
+            assertThat(known().hold("v1"))
+                    .as("no window seals with the old build")
+                    .isNotNull();
+        } else {
+            assertThat(rig.refused(patch("10", false))).contains(cause);
+        }
+        assertThat(rig.state.config().builds().get("v1").id()).isEqualTo(before);
+    }
+
+    @Test
+    void aWaitingRecomputeOfABaseRunsOnceTheCopiesOfItsRowsAreHeld() {
+        copyRowsOfTheFirstOfTwoBases();
+        rig.frozenAtS.put(Lane.owner("v2"), rig.state.timeS() - 20);
+        beginRepair(known().guards().get(1));
+        List<Outcome> replies = rig.send(patch("10", true));
+        rig.run(3);
+
+        rig.frozenAtS.clear();
+        rig.runUntil(() -> !replies.isEmpty() && known().hold("v2") == null);
+
+        assertThat(replies).allMatch(Outcome::succeeded);
+        String build = rig.state.config().builds().get("v1").id();
+        assertThat(rig.state.trail(Long.MAX_VALUE, 100))
+                .extracting(TrailEntry::detail)
+                .containsSubsequence("v2's windows wait for v1's new build", "v1 runs build " + build);
+        assertThat(known().lastOrder("v2").credited().build()).isEqualTo(build);
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aBaseWithCopiedRowsIsNotPatchedWhileTheCandidateTakesAnotherBasesRows(boolean recompute) {
@@ -359,7 +395,7 @@ class RecomputeRulesTest {
         rig.frozenAtS.put(Lane.owner("v2"), rig.state.timeS() - 20);
         beginRepair(known().guards().get(1));
 
-        assertThat(rig.refused(patch("10", recompute))).contains("v2's windows are taking v3's rows");
+        assertThatThePatchWaits(recompute, "v2's windows are taking v3's rows");
         rig.frozenAtS.clear();
         rig.runUntil(() -> known().hold("v2") == null);
         rig.run(2);
@@ -374,7 +410,7 @@ class RecomputeRulesTest {
         repair(known().guards().get(1));
         rig.frozenAtS.put(Lane.owner("v2"), rig.state.timeS() - 20);
         rig.run(2);
-        assertThat(rig.refused(patch("10", recompute))).contains("v2's windows are taking v3's rows");
+        assertThatThePatchWaits(recompute, "v2's windows are taking v3's rows");
 
         rig.replacementsEnd = true;
         rig.run(1);
@@ -465,11 +501,17 @@ class RecomputeRulesTest {
                 "v2", null, likeBase ? Map.of() : Map.of("scale", "3"), likeBase ? "v1" : null, true));
         rig.run(1);
 
-        assertThat(rig.refused(patch("10", recompute))).contains("v2's new build is loading");
-        failTrialsOn(".*");
-        rig.runUntil(() -> known().hold("v2") == null);
-        rig.send(patch("10", recompute));
-        assertThat(known().hold("v2")).as("in the patch's own entry").isNotNull();
+        assertThatThePatchWaits(recompute, "v2's new build is loading");
+        rig.worker = (node, ok) -> ok.lane().version().equals("v2+trial")
+                ? new WorkerReport(ok.lane(), ok.build(), false, "it does not load", 0, List.of(), 0)
+                : ok;
+        if (recompute) {
+            rig.runUntil(() -> rig.state.config().version("v1").trial() == null);
+        } else {
+            rig.runUntil(() -> known().hold("v2") == null);
+            rig.send(patch("10", false));
+        }
+        assertThat(known().hold("v2")).as("before the new build can add a row").matches(LedgerOrder::repairsOnly);
     }
 
     @ParameterizedTest
