@@ -6,7 +6,8 @@
 
 **Cause.** The guard judges each window, and a period unites their members.
 
-**Fix.** None yet. A window must seal before the rest of its period is known, and it cannot tell a missed guest from a missed regular. Only allowing distinct rows no tolerance bounds every period, and that would roll back the [good ramps](B44-many-tenants-void-tolerance.md) that the manual allows. To hold a distinct meter exactly, add `--expect-diff users=0%..0%`.
+**Fix.** None. A window must seal before the rest of its period is known, and it cannot tell a missed guest from a missed regular. Allowing no member to differ was tried. It bounds every period, but rolls back the [good ramps](B44-many-tenants-void-tolerance.md) that the manual allows: seven cases of `DifferencesTest` fail.
+A guard that remembers each member's last window on both sides could stop the ramp at the second window. It would hold every member for the whole ramp, and was not built. To hold a distinct meter exactly, add `--expect-diff users=0%..0%`.
 
 **Cost.** None.
 

@@ -13,5 +13,7 @@ also of a largest, smallest or latest amount. See [the design](../guarded-backfi
 **Cost.** Such a window takes twice the disk until it expires, and the ledger's thread writes the copy. A backfill that does not pass alone waits while either version is over 5 s behind.
 In a window from before cluster version 2 or a restore, nobody knows what is left, so a backfill must pass alone, as in release 0.5.
 
+**Still open.** Events that come after a backfill, in a large window whose ramp has ended, can use the share again. The design says what was tried. `anOpenWindowsLaterEventsGetOnlyWhatItsBackfillsHaveLeft` is expected to fail.
+
 **Test.** `GuardedBackfillsTest.aBackfillGetsOnlyWhatIsLeftOfItsRowsTolerance` and `aBackfillThatPassesAloneUsesItsRowsShareToo`, and `GuardedRowsTest`.
 The simulator's `OneBuildBills` now computes the base's side from the events.

@@ -28,10 +28,10 @@ class CommandPairsTest {
     private static final Map<List<Deed>, Map<String, String>> ONE_BY_ONE = new HashMap<>();
 
     static Stream<Arguments> allPairs() {
-        long first = Long.getLong("pairs.seed", 0);
-        int count = Deed.values().length;
+        List<Deed> deeds = List.of(Deed.values());
+        int count = deeds.size();
         return IntStream.range(0, count * count)
-                .mapToObj(each -> Arguments.of(Deed.values()[each / count], Deed.values()[each % count], first + each));
+                .mapToObj(each -> Arguments.of(deeds.get(each / count), deeds.get(each % count), each));
     }
 
     static Stream<Arguments> somePairs() {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.check.Usage;
+import java.math.BigDecimal;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owner bills a guarded window's backfills, but for the rows in which it differs by more than the guard allows. */
 class GuardedBackfillsTest {
@@ -158,5 +160,24 @@ class GuardedBackfillsTest {
         bills.backfill(bills.event("acme", "dear", window.startS(), 20));
 
         assertThat(bills.invoice("acme", window)).isEqualByComparingTo("2131");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a seal does not know what backfills have used of an open window's tolerance",
+            withExceptions = AssertionError.class)
+    void anOpenWindowsLaterEventsGetOnlyWhatItsBackfillsHaveLeft() {
+        Window window = guardedWindow(SURCHARGE, 10);
+        bills.accept(IntStream.range(0, 20)
+                .mapToObj(i -> bills.event("acme", "e", window.startS(), 5))
+                .toArray(Usage[]::new));
+        bills.run(10);
+        bills.backfill(bills.event("acme", "dear", window.startS(), 1));
+        bills.done(new Command.Rollback()); // Or a smallest window's guard would see the next event.
+        bills.run(8);
+
+        bills.accept(bills.event("acme", "dear", bills.nowS(), 1));
+
+        assertThat(bills.invoice("acme", window)).isLessThanOrEqualTo(new BigDecimal("112.2"));
     }
 }
