@@ -1,13 +1,11 @@
 #!/usr/bin/env python3
-"""Makes each known mistake in a scratch copy of the source, and finds a seed that catches it.
+"""Makes each known mistake in a scratch copy of the source, and shows that a test catches it.
 
-usage: simulator/mistakes.py [--seeds 3000] [--jobs CORES] [--save] [PATTERN]    (PATTERN picks mistakes by name)
-
-It tries the seed in mistakes.json first, and then searches. Any change to what is simulated gives the seeds other
-runs, so the search can take longer until --save records new ones. It exits non-zero if a mistake survives, or no
-longer fits the source.
+mistakes.json names that test: a method, or else one of SimulatorTest's seeds. If it passes, another is searched for.
+The exit status is 1 if a mistake survives, or no longer fits the source.
 """
 import argparse
+import functools
 import json
 import os
 import re
@@ -18,8 +16,11 @@ from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-SEEDS = ROOT / "simulator/mistakes.json"
-MODULES = ("core", "storage", "server", "simulator")
+TESTS = ROOT / "simulator/mistakes.json"
+MODULES = ("core", "storage", "server", "simulator", "connectors")
+SHORT_LIVED = ("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1")
+# These fail by chance too: from a run that has shifted, or a snapshot with another form.
+NEVER_NAMED = ("SimulatorTest", "LedgerHistoryTest", "ApplyFuzzTest", "DiscountStoriesTest", "MalformedSnapshotTest")
 
 # An edit is (class, old text, new text). Spacing in the old text does not matter.
 NOTE_FIRST_COMMITS = [
@@ -129,13 +130,13 @@ MISTAKES = {
         ("StagedCommit", "chunk.attempt() == attempt", "true"),
     ],
     "a feed that has fallen behind skips to the newest entry": [
-        ("Feed", "fedIndex != previousIndex ||", "reading ||"),
+        ("feed/Feed", "fedIndex != previousIndex ||", "reading ||"),
     ],
     "a feed keeps an entry with a tick to itself": [
-        ("Feed", "entriesOfTick = 0; handOver();", "entriesOfTick = 0;"),
+        ("feed/Feed", "entriesOfTick = 0; handOver();", "entriesOfTick = 0;"),
     ],
     "a feed never gets its credit back": [
-        ("Feed", "uncreditedBytes -= bytes;", ""),
+        ("feed/Feed", "uncreditedBytes -= bytes;", ""),
     ],
     "a feed goes on after the ledger has turned its commit down": [
         ("LaneFeeder", "chunk.last() && chunk.toS() > cursorS", "false"),
@@ -327,11 +328,8 @@ MISTAKES = {
     "W9: a tolerance compares only how many members there are": [
         ("Differences", "guard.byMember()", "false"),
     ],
-    # The command's steps are the simulator's own, so this one edits its copy of them.
     "W10: export guesses from `as_of` that an incomplete window has sealed": [
-        ("Accountant", 'window.path("settled").asBoolean()',
-         'window.has("settled") && Instant.parse(window.get("as_of").asText()).getEpochSecond() >= simulation.settings'
-         '.sealsAtS(new Window(tile.sizeS(), Instant.parse(window.get("start").asText()).getEpochSecond()))'),
+        ("export/Reads", "|| each.settled()", "|| (each.status().equals(INCOMPLETE) && each.asOf() != null)"),
     ],
     "W19: an abandoned mend leaves no mark": [
         ("Revisions", ".forEach(flaws::add)", ".forEach(flaw -> {})"),
@@ -398,75 +396,121 @@ MISTAKES = {
     ],
 }
 
-# No seed has caught these yet, so they run only when a pattern names them. Unit and system tests cover them.
-NOT_CAUGHT = ("biller:", "W3:", "W10:", "R3:")
+
+@functools.cache
+def sources(folder):
+    return sorted(path for module in MODULES for path in (ROOT / module / folder).rglob("*.java"))
 
 
 def source_of(name):
     """A class's name, with its last packages if that is not unique: `ledger/Replacements`."""
-    (path,) = [path for module in MODULES for path in (ROOT / module / "src/main").rglob(name + ".java")]
-    return path
+    paths = [path for path in sources("src/main") if str(path).endswith(f"/{name}.java")]
+    if len(paths) != 1:
+        raise LookupError(f"{len(paths)} classes are called {name}")
+    return paths[0]
 
 
-def make(edits, scratch, classpath):
-    """Compiles the edited classes, and no others, into the scratch folder."""
+def edited(edits):
+    """The new text of each file."""
+    texts = {}
     for name, old, new in edits:
-        copy = scratch / source_of(name).name
-        text = (copy if copy.exists() else source_of(name)).read_text()
-        text, found = re.subn(r"\s*".join(map(re.escape, old.split())), lambda _: new, text)
+        path = source_of(name)
+        pattern = r"\s*".join(map(re.escape, old.split()))
+        texts[path], found = re.subn(pattern, lambda _: new, texts.get(path) or path.read_text())
         if found != 1:
             raise LookupError(f"{name} has '{old}' {found} times")
-        copy.write_text(text)
-    command = ["javac", "-J-XX:TieredStopAtLevel=1", "-nowarn", "-proc:none", "-cp", classpath, "-d", scratch]
+    return texts
+
+
+def make(texts, scratch, classpath):
+    """Compiles the edited classes, and no others, into the scratch folder."""
+    for path, text in texts.items():
+        (scratch / path.name).write_text(text)
+    command = ["javac", *("-J" + option for option in SHORT_LIVED), "-nowarn", "-proc:none", "-cp", classpath, "-d", scratch]
     compiled = subprocess.run(command + list(scratch.glob("*.java")), capture_output=True, text=True)
     if compiled.returncode != 0:
         raise LookupError("it does not compile: " + compiled.stderr.splitlines()[0].split("/")[-1])
 
 
-def first_failure(classpath, last, first):
-    """Tries the seeds in `first`, and then 1 to `last`. Returns a seed and its failure, or None."""
-    command = ["java", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-Xmx1g", "-cp", classpath]
-    command += ["dev.switchyard.simulator.FirstFailure", str(last), *map(str, first)]
-    found = re.match(r"seed (\d+): (.*)", subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True).stdout)
-    return found and (int(found[1]), re.sub(r"(dev|java)\.[a-z.]+", "", found[2])[:90])
+def qualified(path):
+    return ".".join(path.with_suffix("").as_posix().rpartition("/dev/switchyard/")[2].split("/"))
 
 
-def try_out(name, classpath, last, hint):
-    """Returns the seed that catches the mistake, or None, and a line about it."""
-    with tempfile.TemporaryDirectory() as scratch:
-        try:
-            make(MISTAKES[name], Path(scratch), classpath)
-        except LookupError as stale:
-            return None, f"STALE: {stale}"
-        return first_failure(f"{scratch}:{classpath}", last, [hint] if hint else []) or (None, f"SURVIVES {last} seeds")
+def tests_near(path):
+    """Those that name the class, then those of its package, then the simulator's directed ones."""
+    tests = [test for test in sources("src/test") if test.stem.endswith("Test") and test.stem not in NEVER_NAMED]
+    near = [test for test in tests if re.search(rf"\b{path.stem}\b", test.read_text())]
+    near += [test for test in tests if qualified(test).split(".")[:2] == qualified(path).split(".")[:2]]
+    near += [test for test in tests if qualified(test).startswith("simulator.")]
+    return list(dict.fromkeys(map(qualified, near)))
+
+
+def first_failure(classpath, tests):
+    """Returns the test or seed and its failure, or None."""
+    command = ["java", *SHORT_LIVED, "-ea", "-Xmx1g", "-cp", classpath, "dev.switchyard.simulator.FirstFailure", *map(str, tests)]
+    ran = subprocess.run(command, capture_output=True, text=True, cwd=ROOT / "simulator")
+    if ran.returncode != 0:
+        raise LookupError("its test cannot be run: " + " ".join(re.findall(r"^(?:Exception|Caused by).*", ran.stderr, re.M)[-1:]))
+    found = re.search(r"^FAILED (\S+): (.*)", ran.stdout, re.M | re.S)
+    if not found:
+        return None
+    return int(found[1]) if found[1].isdigit() else found[1], " ".join(re.sub(r"(dev|java|org)\.[a-z4.]+", "", found[2]).split())[:90]
+
+
+def try_out(name, classpath, recorded, options):
+    """Returns the test or seed that catches the mistake, or None, and a line about it."""
+    try:
+        texts = edited(MISTAKES[name])
+        if options.fit:
+            return recorded, "fits" if recorded else "NO TEST is recorded"
+        with tempfile.TemporaryDirectory() as scratch:
+            make(texts, Path(scratch), classpath)
+            named, seeds = ([], [recorded]) if isinstance(recorded, int) else ([recorded] if recorded else [], [])
+            if options.named and seeds:
+                return recorded, "compiles"
+            others = [] if options.named else [*tests_near(next(iter(texts))), *seeds, *range(1, options.seeds + 1)]
+            return first_failure(f"{scratch}:{classpath}", named + others) or (None, "SURVIVES")
+    except LookupError as stale:
+        return None, f"STALE: {stale}"
+
+
+def build():
+    """Returns the classpath of the tests."""
+    goals = ["test-compile", "dependency:build-classpath", "-Dmdep.outputFile=target/classpath"]
+    subprocess.run(["mvn", "-q", "-B", "-pl", "simulator,connectors", "-am", *goals], check=True, cwd=ROOT, stdout=sys.stderr)
+    folders = [f"{ROOT}/{module}/target/{kind}" for module in (*MODULES, "test-support") for kind in ("classes", "test-classes")]
+    return ":".join([*folders, *((ROOT / module / "target/classpath").read_text() for module in ("simulator", "connectors"))])
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("pattern", nargs="?", default="")
-    parser.add_argument("--seeds", type=int, default=3000)
-    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
-    parser.add_argument("--save", action="store_true")
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("pattern", nargs="?", default="", help="picks mistakes by name")
+    mode = parser.add_mutually_exclusive_group()
+    mode.add_argument("--fit", action="store_true", help="only see that each edit finds its text, which takes a second")
+    mode.add_argument("--named", action="store_true", help="compile each, and run its recorded method but no seed")
+    mode.add_argument("--save", action="store_true", help="record what caught each")
+    parser.add_argument("--seeds", type=int, default=1000)
+    parser.add_argument("--jobs", type=int, default=min(8, len(os.sched_getaffinity(0))))
     options = parser.parse_args()
-    subprocess.run([ROOT / "simulator/simulate", "1", "0"], check=True, stdout=subprocess.DEVNULL)  # It builds.
-    classpath = f"{ROOT}/simulator/target/classes:" + (ROOT / "simulator/target/classpath").read_text()
-    seeds = json.loads(SEEDS.read_text())
+    classpath = None if options.fit else build()
+    tests = json.loads(TESTS.read_text())
     names = [name for name in MISTAKES if re.search(options.pattern, name)]
-    names = [name for name in names if options.pattern or not name.startswith(NOT_CAUGHT)]
-    print("| mistake | seed | failure |\n| --- | --- | --- |")
     with ThreadPoolExecutor(options.jobs) as pool:
-        tries = {pool.submit(try_out, name, classpath, options.seeds, seeds.get(name)): name for name in names}
+        tries = {pool.submit(try_out, name, classpath, tests.get(name), options): name for name in names}
         for done in as_completed(tries):
             name = tries[done]
-            seeds[name], what = done.result()
-            print(f"| {name} | {seeds[name] or '-'} | {what} |", flush=True)
-    # A seed that fails anyway proves nothing.
-    unsound = first_failure(classpath, 0, sorted({seeds[name] for name in names if seeds[name]}))
+            tests[name], what = done.result()
+            if not (options.fit and tests[name]):
+                print(f"| {name} | {tests[name] or '-'} | {what} |", flush=True)
+    caught = [tests[name] for name in names if tests[name]]
+    print(f"{len(names) - len(caught)} of {len(names)} mistakes need attention")
+    # A test that fails anyway proves nothing. Beside --named, `mvn verify` sees to that.
+    unsound = not (options.fit or options.named) and first_failure(classpath, dict.fromkeys(caught))
     if unsound:
-        print(f"Seed {unsound[0]} also fails without a mistake: {unsound[1]}")
+        print(f"{unsound[0]} also fails without a mistake: {unsound[1]}")
     if options.save:
-        SEEDS.write_text(json.dumps({name: seeds[name] for name in MISTAKES if seeds.get(name)}, indent=2) + "\n")
-    sys.exit(0 if all(seeds[name] for name in names) and not unsound else 1)
+        TESTS.write_text(json.dumps({name: tests[name] for name in MISTAKES if tests.get(name)}, indent=2) + "\n")
+    sys.exit(0 if len(caught) == len(names) and not unsound else 1)
 
 
 if __name__ == "__main__":

@@ -1,8 +1,10 @@
 package dev.switchyard.simulator;
 
+import dev.switchyard.simulator.check.InvoicesAreExact;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -11,14 +13,6 @@ import java.util.stream.LongStream;
 /** Runs seeds: {@code FIRST_SEED [COUNT [THREADS]]}. A single seed prints what happens in it. */
 public final class Simulator {
     static final long TROUBLE_MS = 50_000;
-
-    /** A seed that broke a promise, or made the core throw. */
-    record Failure(long seed, RuntimeException cause) {
-        @Override
-        public String toString() {
-            return "seed " + seed + ": " + cause + "\n  replay with: simulator/simulate " + seed;
-        }
-    }
 
     private Simulator() {}
 
@@ -42,30 +36,41 @@ public final class Simulator {
         int threads = args.length == 3
                 ? Integer.parseInt(args[2])
                 : Runtime.getRuntime().availableProcessors();
-        List<Failure> failures = run(first, count, threads);
-        failures.stream().limit(30).forEach(System.out::println);
-        System.out.println(failures.size() + " of " + count + " seeds failed");
-        System.exit(failures.isEmpty() ? 0 : 1);
+        Batch batch = run(first, count, threads);
+        List<String> problems = batch.problems();
+        problems.stream().limit(30).forEach(System.out::println);
+        System.out.println(batch);
+        System.exit(problems.isEmpty() ? 0 : 1);
     }
 
-    static List<Failure> run(long first, int count, int threads) {
+    static Batch run(long first, int count, int threads) {
         ExecutorService pool = Executors.newFixedThreadPool(threads);
         try {
-            List<CompletableFuture<Optional<Failure>>> runs = LongStream.range(first, first + count)
+            List<CompletableFuture<Batch.Seed>> runs = LongStream.range(first, first + count)
                     .mapToObj(seed -> CompletableFuture.supplyAsync(() -> run(seed), pool))
                     .toList();
-            return runs.stream().flatMap(run -> run.join().stream()).toList();
+            return new Batch(runs.stream().map(CompletableFuture::join).toList());
         } finally {
             pool.shutdownNow();
         }
     }
 
-    static Optional<Failure> run(long seed) {
+    static Batch.Seed run(long seed) {
+        Duration before = cpuTime();
         try {
-            Simulation.of(seed, line -> {}).runAndMove(TROUBLE_MS);
-            return Optional.empty();
+            InvoicesAreExact invoices = Simulation.of(seed, line -> {}).runAndMove(TROUBLE_MS).referee.invoices;
+            return new Batch.Seed(
+                    seed,
+                    null,
+                    invoices.checked(),
+                    invoices.checkedLevels(),
+                    cpuTime().minus(before));
         } catch (RuntimeException e) {
-            return Optional.of(new Failure(seed, e));
+            return new Batch.Seed(seed, e, 0, 0, cpuTime().minus(before));
         }
+    }
+
+    private static Duration cpuTime() {
+        return Duration.ofNanos(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime());
     }
 }

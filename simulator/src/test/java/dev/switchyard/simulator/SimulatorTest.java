@@ -6,37 +6,45 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.simulator.world.World;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.LongStream;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** The limit that finds slow code is on each seed's CPU time, in {@link Batch}. */
+@Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SimulatorTest {
     private static final int THREADS = Math.min(10, Runtime.getRuntime().availableProcessors());
 
     @Test
     void everyPromiseHoldsInTwoHundredSeeds() {
-        assertThat(Simulator.run(1, 200, THREADS)).isEmpty();
+        assertThat(Simulator.run(1, 200, THREADS).problems()).isEmpty();
     }
 
     @ParameterizedTest
     @ValueSource(ints = {201, 401, 601, 801})
     @Tag("long")
     void everyPromiseHoldsInTheRestOfAThousandSeeds(int first) {
-        assertThat(Simulator.run(first, 200, THREADS)).isEmpty();
+        assertThat(Simulator.run(first, 200, THREADS).problems()).isEmpty();
     }
 
-    /** A row with a key in doubt goes unchecked, so too much doubt would pass in silence. */
-    @Test
-    void levelsAreCheckedInManyOfSomeSeedsInvoices() {
-        assertThat(LongStream.rangeClosed(1, 50)
-                        .mapToObj(seed -> Simulation.of(seed, line -> {}).runAndMove(Simulator.TROUBLE_MS))
-                        .anyMatch(run -> run.referee.invoices.checkedLevels() >= 10))
-                .isTrue();
+    @ParameterizedTest
+    @CsvSource({"5, 100, 1, too few invoices", "100, 0, 1, too few invoices", "100, 100, 61, 61 s of CPU"})
+    void seedsThatBreakNoPromiseFailIfTheyCheckLittleOrAreSlow(int invoices, int withLevels, int cpuS, String problem) {
+        Batch.Seed seed = new Batch.Seed(1, null, invoices, withLevels, Duration.ofSeconds(cpuS));
+
+        assertThat(new Batch(Collections.nCopies(200, seed)).problems())
+                .first()
+                .asString()
+                .contains(problem);
     }
 
     @Test

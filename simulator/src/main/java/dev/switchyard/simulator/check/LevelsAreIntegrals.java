@@ -105,7 +105,7 @@ final class LevelsAreIntegrals {
             LevelsAreIntegrals integral = new LevelsAreIntegrals(right, firstS, busyS, invoice.complete());
             windows.forEach(integral::add);
             if (integral.checked(integral.values).equals(integral.checked(billed))) {
-                return !integral.checked(billed).isEmpty();
+                return integral.excused.isEmpty() && !integral.checked(billed).isEmpty();
             }
             wanted.add(integral.values);
         }
