@@ -24,7 +24,13 @@ The build before the patch does not record the level's events. So a late start m
 | Date the definition back | It revives keys that an earlier owner had ended, and changes sealed spans. |
 | Recompute at every such patch | Exact, but it also reprices what the operator did not ask to. `patch --recompute` does that. |
 | Let every earlier change hold, backfills too | A missed start from last week, whose stop the old build took, would bill for ever. |
-| **Let one from within the lateness hold, and name the key** | Chosen. |
+| Let one from within the lateness hold, and name the key | Built first. A stopped machine billed 64 vCPU-seconds in every later span. |
+| Refuse such spans until a restatement | Built second, and taken back: `chaos` got 410 for good. |
+| Refuse a plain patch that adds a level | It breaks the usual way to add a meter. |
+| Have the new build read the lateness again before it commits | Its windows would stand still for a replay of an hour. |
+| Give an order at every such patch | Every invoice would wait, though nearly none has a late start. |
+| Record every missed change in the late start's bucket | One tenant's event would start a neighbour's machines. |
+| **Let it hold, and search the log for that key alone** | Chosen. It uses the orders and drafts that recomputes have, so every reader waits without new code. |
 
 ## How far a doubt reaches
 

@@ -1,4 +1,4 @@
-# A late start outlives a stop that came before the patch (open)
+# A late start outlived a stop that came before the patch
 
 **Found by** a tester of the fix for [a late start](B60-late-start-after-patch.md), a model. That fix's author had foreseen it.
 
@@ -6,9 +6,11 @@
 
 **Cause.** The build before the patch records no stop, and a late start now holds.
 
-**Fix.** None yet. See [the options](../levels-and-doubts.md#a-start-from-before-the-patch).
+**Fix.** The ledger notices such a start as its row arrives, and gives its bucket an order. Once the large window has sealed, the cluster replays it, and records that key's later changes as adjustments. Invoices wait until then. If an earlier cluster sealed the window, its log is gone, and the level is in doubt until `confirm-levels`. See [the options](../levels-and-doubts.md#a-start-from-before-the-patch).
 
-**Test.** `UnsureLevelsTest.aLateStartBillsNothingAfterAStopThatCameBeforeThePatch`, which is expected to fail.
+**Cost.** That bucket's sealed small windows wait for their large one. Plain `totals` lack the stop, as they lack a backfilled one. The log is kept from such a patch until its windows have sealed, and one node asks the ledger for orders twice a second from then on.
+
+**Test.** `UnsureLevelsTest.aLateStartHoldsOnlyUntilAChangeThatCameBeforeThePatch`, whose first case billed 60 for 0, and `LateStartsTest` on real nodes.
 
 **Tried, and taken back.** Commit 8300feda made `usage` and `export` refuse until a restatement, wherever the old build had made any row before the patch. In a busy cluster that is every late start, with a stop or not.
-`chaos` adds its level by a patch under late traffic, and its reads then got 410 for good. Its checker also reported wrong levels. In the one case that was traced, the product's was right: the checker had no read of a window, and so no owner's scale. The next try should compute the new level's rows from the log.
+`chaos` adds its level by a patch under late traffic, and its reads then got 410 for good. Its checker also reported wrong levels. In the one case that was traced, the product's was right: the checker had no read of a window, and so no owner's scale.

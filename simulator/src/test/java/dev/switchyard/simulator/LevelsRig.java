@@ -38,8 +38,17 @@ final class LevelsRig {
     }
 
     LevelsRig(long latenessS, long maxFutureS, Map<String, String> firstJob, Map<Long, Long> keptS) {
+        this(latenessS, maxFutureS, 1, firstJob, keptS);
+    }
+
+    LevelsRig(long latenessS, long maxFutureS, int shards) {
+        this(latenessS, maxFutureS, shards, WITH_LEVELS, Map.of());
+    }
+
+    private LevelsRig(
+            long latenessS, long maxFutureS, int shards, Map<String, String> firstJob, Map<Long, Long> keptS) {
         world.dwellsOnCorrections = true;
-        settings = new Settings(List.of(2L, 20L), latenessS, maxFutureS, 1, 1, 1, 1, 1, 1);
+        settings = new Settings(List.of(2L, 20L), latenessS, maxFutureS, 1, shards, 1, 1, shards, shards);
         simulation = new Simulation(world, settings, new Retention(600, keptS), 3, firstJob, null, null);
         world.runFor(10_000);
     }
@@ -81,6 +90,12 @@ final class LevelsRig {
     Window sealed(Window window) {
         simulation.await("a seal", () -> simulation.referee.ledger().reads().isSealed(window));
         return window;
+    }
+
+    void awaitMends() {
+        simulation.await(
+                "the mends",
+                () -> simulation.referee.ledger().reads().summary().toMend().isEmpty());
     }
 
     void awaitTime(long timeS) {

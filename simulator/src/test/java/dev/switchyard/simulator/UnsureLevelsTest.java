@@ -8,13 +8,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.simulator.node.ApiCall;
 import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UnsureLevelsTest {
-    private final LevelsRig rig = new LevelsRig(10, 100, WITH_LEVELS, Map.of());
+    private LevelsRig rig = new LevelsRig(10, 100, WITH_LEVELS, Map.of());
 
     @Test
     void aStopAndAStartAtOneTimeAreNamedUntilAnEventJustAfterSettlesThem() {
@@ -52,27 +54,71 @@ class UnsureLevelsTest {
 
         assertThat(rig.send(startS, 3)).isEqualTo(Verdict.ACCEPTED);
 
-        assertThat(rig.billed(usage(rig.sealed(rig.nextLarge())), LEVEL)).isEqualTo(60);
+        assertThat(billedNext()).isEqualTo(60);
         assertThat(rig.billed(usage(new Window(20, startS)).with("window", "2s"), LEVEL))
                 .isEqualTo(60);
-        assertThat(ambiguousKeys(new Window(20, startS))).contains("before a patch defined");
+        assertThat(ambiguousKeys(new Window(20, startS))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "1, 2", "2, 0"})
+    void aLateStartHoldsOnlyUntilAChangeThatCameBeforeThePatch(int shards, int amount) {
+        rig = new LevelsRig(10, 100, shards);
+        long startS = patchAfter(amount);
+
+        assertThat(rig.send(startS, 3)).isEqualTo(Verdict.ACCEPTED);
+
+        assertThat(billedNext()).isEqualTo(20L * amount);
+        assertThat(rig.billed(usage(new Window(20, startS)), LEVEL)).isEqualTo(3 + 19L * amount);
+        assertThat(rig.billed(usage(new Window(4, startS)), LEVEL)).isEqualTo(3 + 3L * amount);
+        assertThat(rig.billed(usage(new Window(20, startS)), "calls")).isEqualTo(3L + amount);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The build before the patch records no stop, so the late start holds",
-            withExceptions = AssertionError.class)
-    void aLateStartBillsNothingAfterAStopThatCameBeforeThePatch() {
+    void soDoesABackfilledOne() {
+        long startS = patchAfter(0);
+        rig.sealed(rig.nextLarge());
+
+        assertThat(rig.send(startS, 3)).isEqualTo(Verdict.ADJUSTED);
+
+        assertThat(billedNext()).isZero();
+        assertThat(rig.billed(usage(new Window(20, startS)), LEVEL)).isEqualTo(3);
+    }
+
+    @Test
+    void aSealedSpanWaitsUntilTheLogIsSearchedForTheStop() {
+        long startS = patchAfter(0);
+
+        rig.send(startS, 3);
+
+        ApiCall.Reply reply = rig.call(usage(rig.sealed(new Window(2, startS + 2))));
+        assertThat(reply.status()).isEqualTo(503);
+        assertThat(reply.json().toString()).contains("before a patch defined it");
+    }
+
+    @Test
+    void aKeyWithNoLateStartStaysUnknownToTheNewLevel() {
+        patchAfter(2);
+
+        assertThat(rig.billed(usage(rig.sealed(rig.nextLarge())), LEVEL)).isZero();
+    }
+
+    /** Returns the time just before that of the key's event, which a build without the level took. */
+    private long patchAfter(int amount) {
         rig.rampTo("plain", Map.of());
         rig.nextLarge();
         long startS = rig.nextLarge().startS();
         rig.awaitTime(startS + 2);
-        rig.send(startS + 1, 0);
+        rig.send(startS + 1, amount);
         rig.awaitTime(startS + 5);
         rig.done(new Command.Patch("plain", null, WITH_LEVELS, null));
-        rig.send(startS, 3);
+        return startS;
+    }
 
-        assertThat(rig.billed(usage(rig.sealed(rig.nextLarge())), LEVEL)).isZero();
+    private long billedNext() {
+        Window next = rig.sealed(rig.nextLarge());
+        rig.awaitMends();
+        return rig.billed(usage(next), LEVEL);
     }
 
     @Test
@@ -92,7 +138,7 @@ class UnsureLevelsTest {
 
         rig.done(new Command.Patch("stuck", null, Map.of("gauges", "on", "fails_on", ""), null));
 
-        assertThat(rig.billed(usage(rig.sealed(rig.nextLarge())), LEVEL)).isEqualTo(60);
+        assertThat(billedNext()).isEqualTo(60);
     }
 
     private String ambiguousKeys(Window span) {

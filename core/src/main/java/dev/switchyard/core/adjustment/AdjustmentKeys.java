@@ -18,6 +18,7 @@ public final class AdjustmentKeys {
     public static final byte[] DRAFTS = key('H');
     public static final byte[] ENDED_DRAFTS = key('J');
     public static final byte[] PUBLICATION = key('M');
+    public static final byte[] LATE_STARTS = key('l');
     public static final byte[] SPARED = key('K');
     public static final byte[] RECOMPUTE_MARKS = key('A');
 

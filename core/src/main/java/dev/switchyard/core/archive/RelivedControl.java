@@ -8,6 +8,7 @@ import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.Ramp;
 import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.ledger.reply.Sealing;
+import dev.switchyard.core.revision.Recompute;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
@@ -145,7 +146,8 @@ public final class RelivedControl {
     public static Command.FinishRecomputes recomputes(RestorePoint point) {
         Era era = point.era();
         Stream<String> toMend = point.start().unfinished().toMend().stream()
-                .map(order -> Objects.requireNonNull(order.recompute()).version());
+                .flatMap(order -> Stream.ofNullable(order.recompute()))
+                .map(Recompute::version);
         Stream<String> ordered = new Recomputes(point.timeline(), point.settings())
                 .lastOrders().entrySet().stream()
                         .filter(last -> isUnfinished(last.getValue(), era))

@@ -1,8 +1,11 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.Log;
+import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
+import dev.switchyard.core.revision.LateStart;
+import dev.switchyard.core.revision.LateStarts;
 import dev.switchyard.core.revision.RevisionBook;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.RowCheck;
@@ -11,6 +14,7 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.LevelPatch;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -23,6 +27,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -84,12 +89,16 @@ public final class LedgerState {
         book = new WindowBook(settings, progress, archive, restoration, space);
         shadows = new Shadows(settings, progress.isRoot(), space);
         guarding = new Guarding(settings, progress, space, book, archive.baseRows());
-        rootDesk = new ShardReportMerger(progress, book, shadows, archive, guarding);
         revisions = new RevisionBook(
                 settings,
                 sealed.adjustments(),
                 new RevisionBook.Ledger(
-                        progress::timeS, progress::routing, restoration::leastPosition, guarding::leastBuilds));
+                        progress::timeS,
+                        progress::routing,
+                        restoration::leastPosition,
+                        guarding::leastBuilds,
+                        this::sealedBy));
+        rootDesk = new ShardReportMerger(progress, book, shadows, archive, guarding, revisions.lateStarts());
     }
 
     /** Rows go to files to stay within it. If even their indexes pass it, {@link Cursors#toFeed} holds workers back. Replicas need not agree on it. */
@@ -156,6 +165,7 @@ public final class LedgerState {
                 guarding.addEpoch(epoch);
                 revisions.addEpoch(epoch);
                 noteDoubt(epoch.order());
+                revisions.lateStarts().patchIn(epoch.number()).ifPresent(this::noteEarlierCommits);
             }
         }
         for (long tickS : advance.ticksS()) {
@@ -172,6 +182,28 @@ public final class LedgerState {
             long sinceS = Objects.requireNonNull(order.replayAfterS());
             long sealedS = Math.max(progress.firstTickS(), archive.sealingTimes.sealedByS(sinceS));
             revisions.doubt(order, sealedS, progress.sealedThroughS());
+        }
+    }
+
+    /** A build's first commits can overtake the epoch that names its levels. */
+    private void noteEarlierCommits(LevelPatch patch) {
+        book.marks(patch.version(), 0, Long.MAX_VALUE)
+                .filter(mark -> mark.build().equals(patch.build()) && patch.reaches(mark.window()))
+                .map(mark -> Math.max(patch.firstS(), mark.window().startS()))
+                .distinct()
+                .forEach(fromS -> note(new LateStart(patch.epoch(), fromS, BucketSet.ALL, timeS() + 1)));
+    }
+
+    private Optional<LateStarts.Ancestor> sealedBy(Window window) {
+        return Optional.ofNullable(Era.thatSealed(window, restoration.eras(), settings))
+                .map(era -> new LateStarts.Ancestor(era.routing(), era.heads().toList()));
+    }
+
+    private void note(LateStart start) {
+        if (isShard()) {
+            revisions.lateStarts().keep(start);
+        } else {
+            revisions.lateStarts().order(start);
         }
     }
 
@@ -303,6 +335,10 @@ public final class LedgerState {
         }
         if (!commit.lane().shadow()) {
             book.add(share.window, commit, share.rows);
+            revisions
+                    .lateStarts()
+                    .among(share.window, share.rows::own, commit.toS())
+                    .forEach(this::note);
         }
         guarding.add(share.window, commit, share.rows);
         boolean onTrial = !commit.lane().shadow() || commit.lane().role() == Lane.Role.SHADOW;
@@ -342,7 +378,7 @@ public final class LedgerState {
     }
 
     ShardDesk shardDesk() {
-        return new ShardDesk(progress.group().shard(), progress, book, shadows, guarding);
+        return new ShardDesk(progress.group().shard(), progress, book, shadows, guarding, revisions.lateStarts());
     }
 
     /** Starts to lead. The nonce must be far from every other leader's, past and future. */

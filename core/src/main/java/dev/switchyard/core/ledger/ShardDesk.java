@@ -5,6 +5,8 @@ import dev.switchyard.core.ledger.ShardReport.Mark;
 import dev.switchyard.core.ledger.ShardReportReply.LaneStanding;
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.reply.LedgerVitals;
+import dev.switchyard.core.revision.LateStart;
+import dev.switchyard.core.revision.LateStarts;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
 import java.util.Arrays;
@@ -13,7 +15,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A shard's side of its exchange with the root. */
-record ShardDesk(int shard, Progress progress, WindowBook book, Shadows shadows, Guarding guarding) {
+record ShardDesk(
+        int shard, Progress progress, WindowBook book, Shadows shadows, Guarding guarding, LateStarts lateStarts) {
     // These keep a report within a log entry after the root has been away for long. The rest follows in the next one.
     private static final int MAX_MARKS_OF_A_LANE = 1_000;
     private static final int MAX_COMPARISONS = 2;
@@ -64,10 +67,13 @@ record ShardDesk(int shard, Progress progress, WindowBook book, Shadows shadows,
                 .mapToLong(Mark::tickS)
                 .findFirst()
                 .orElse(Long.MAX_VALUE);
+        List<LateStart> starts =
+                lateStarts.keptAfter(known.shardS(), known.lane().version());
         return new LaneReport(
                 known.lane(),
                 Arrays.stream(cursorsS).map(tickS -> Math.min(tickS, throughS)).toArray(),
-                marks.stream().filter(mark -> mark.tickS() <= throughS).toList());
+                marks.stream().filter(mark -> mark.tickS() <= throughS).toList(),
+                starts.isEmpty() ? null : starts);
     }
 
     /** Other shards' partitions count as standing where the root has them all, so windows here never pass the root's. */

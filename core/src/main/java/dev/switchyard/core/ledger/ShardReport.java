@@ -4,6 +4,7 @@ import dev.switchyard.core.ledger.reply.Breach;
 import dev.switchyard.core.ledger.reply.Comparison;
 import dev.switchyard.core.ledger.reply.Finding;
 import dev.switchyard.core.ledger.reply.LedgerVitals;
+import dev.switchyard.core.revision.LateStart;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Window;
 import java.util.List;
@@ -32,8 +33,17 @@ public record ShardReport(
      *
      * @param cursorsS for each of the shard's partitions, in order
      * @param marks every one that the root lacks, up to the lowest cursor
+     * @param lateStarts likewise; null if there is none
      */
-    public record LaneReport(Lane lane, long[] cursorsS, List<Mark> marks) {}
+    public record LaneReport(
+            Lane lane,
+            long[] cursorsS,
+            List<Mark> marks,
+            @Nullable List<LateStart> lateStarts) {
+        public LaneReport(Lane lane, long[] cursorsS, List<Mark> marks) {
+            this(lane, cursorsS, marks, null);
+        }
+    }
 
     /**
      * Says that a build added rows to a window.

@@ -3,11 +3,14 @@ package dev.switchyard.core.ledger;
 import dev.switchyard.core.ledger.ShardReport.LaneReport;
 import dev.switchyard.core.ledger.ShardReportReply.LaneStanding;
 import dev.switchyard.core.ledger.reply.LedgerVitals;
+import dev.switchyard.core.revision.LateStart;
+import dev.switchyard.core.revision.LateStarts;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** The root's side of its exchange with the shards. From their reports it builds every window but for its rows. */
@@ -17,10 +20,18 @@ final class ShardReportMerger {
     private final Shadows shadows;
     private final SealedHistory archive;
     private final Guarding guarding;
+    private final LateStarts lateStarts;
     /** By shard. */
     private final Map<Integer, LedgerVitals> vitals = new TreeMap<>();
 
-    ShardReportMerger(Progress progress, WindowBook book, Shadows shadows, SealedHistory archive, Guarding guarding) {
+    ShardReportMerger(
+            Progress progress,
+            WindowBook book,
+            Shadows shadows,
+            SealedHistory archive,
+            Guarding guarding,
+            LateStarts lateStarts) {
+        this.lateStarts = lateStarts;
         this.progress = progress;
         this.book = book;
         this.shadows = shadows;
@@ -45,7 +56,12 @@ final class ShardReportMerger {
         if (cursors == null) {
             return; // A replay that is over, or a guard that was waived.
         }
+        List<LateStart> starts = Objects.requireNonNullElse(report.lateStarts(), List.of());
+        if (starts.stream().anyMatch(start -> lateStarts.patchIn(start.epoch()).isEmpty())) {
+            return; // That epoch is on its way.
+        }
         long knownS = cursors.lowestS(shard);
+        starts.stream().filter(start -> start.tickS() > knownS).forEach(lateStarts::order);
         report.marks().stream()
                 .filter(mark -> mark.tickS() > knownS)
                 .forEach(mark -> book.mark(report.lane().version(), mark));

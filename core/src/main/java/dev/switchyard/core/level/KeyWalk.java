@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Follows one key after another through time, for the plain or the adjusted totals. Each size of window has its own level. */
@@ -17,11 +17,9 @@ final class KeyWalk {
         void bill(Step level, long fromNanos, long untilNanos);
     }
 
-    private record Unsure(Ambiguity why, Step winner) {}
-
     private final Step.Totals totals;
     private final Biller biller;
-    private final BiConsumer<Ambiguity, Step> onAmbiguity;
+    private final Consumer<Step> onAmbiguity;
     private final long spanFromNanos;
     private final List<Long> sizesS;
     private final long[] boundariesS;
@@ -37,12 +35,12 @@ final class KeyWalk {
     private int passed;
     private long nowNanos;
 
-    /** Of the key's latest steps. */
-    private @Nullable Unsure unsure;
+    /** The one that won, if the key's latest steps disagree. */
+    private @Nullable Step unsure;
     /** For each boundary, the largest windows' level there. */
     private final @Nullable Step[] held;
 
-    KeyWalk(LevelSpan span, Step.Totals totals, Biller biller, BiConsumer<Ambiguity, Step> onAmbiguity) {
+    KeyWalk(LevelSpan span, Step.Totals totals, Biller biller, Consumer<Step> onAmbiguity) {
         this.onAmbiguity = onAmbiguity;
         spanFromNanos = LevelSpan.nanos(span.fromS());
         this.totals = totals;
@@ -73,9 +71,7 @@ final class KeyWalk {
             if (winner != null) {
                 boolean stops = Objects.requireNonNull(winner.amount()).signum() == 0;
                 if (winner.ofSeveral()) {
-                    unsure = new Unsure(Ambiguity.SAME_TIME, winner);
-                } else if (!stops && undefined.get(size).awaitsPatch(winner)) {
-                    unsure = new Unsure(Ambiguity.BEFORE_PATCH, winner);
+                    unsure = winner;
                 }
                 set(size, stops ? null : winner, Math.max(timeNanos, checkpointNanos));
             }
@@ -91,8 +87,8 @@ final class KeyWalk {
     private void reportUnsureUntil(long nextNanos) {
         if (unsure != null
                 && nextNanos > spanFromNanos
-                && nextNanos - EventFormat.NANOS_PER_SECOND > unsure.winner.timeNanos()) {
-            onAmbiguity.accept(unsure.why, unsure.winner);
+                && nextNanos - EventFormat.NANOS_PER_SECOND > unsure.timeNanos()) {
+            onAmbiguity.accept(unsure);
         }
         unsure = null;
     }
@@ -124,7 +120,7 @@ final class KeyWalk {
         }
         Step winner = Collections.min(standing, Step.TIES);
         if (Step.AMOUNTS.compare(winner, Collections.max(standing, Step.AMOUNTS)) != 0) {
-            unsure = new Unsure(Ambiguity.SAME_TIME, winner);
+            unsure = winner;
         }
         return winner;
     }

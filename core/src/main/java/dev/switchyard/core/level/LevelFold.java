@@ -7,6 +7,7 @@ import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -76,10 +77,10 @@ public final class LevelFold {
                             .computeIfAbsent(
                                     Step.view(level.dimensions()), first -> new Integral(fromNanos, cellNanos, cells))
                             .add(Objects.requireNonNull(level.amount()), startNanos, endNanos),
-                    (why, winner) -> {
+                    winner -> {
                         if (isAdjusted) {
                             receiver.ambiguous(
-                                    () -> why.describe(text(tenant), winner),
+                                    () -> describeTie(text(tenant), winner),
                                     winner.timeNanos() < LevelSpan.nanos(span.openingS()));
                         }
                     });
@@ -223,6 +224,17 @@ public final class LevelFold {
                         each.sizeS() == sizeS && each.buckets().contains(bucket) && (restatersToo || !each.restates()))
                 .filter(each -> each.tenant() == null || named.equals(each.tenant()))
                 .toList();
+    }
+
+    private static String describeTie(String tenant, Step winner) {
+        return ("the key '%s' of the level %s of the tenant '%s' has several events at %s, and the smallest amount holds, which is %s;"
+                        + " if another came last, send that again with a time just after")
+                .formatted(
+                        text(winner.key()),
+                        text(winner.meter()),
+                        tenant,
+                        Instant.ofEpochSecond(0, winner.timeNanos()),
+                        Objects.requireNonNull(winner.amount()).toPlainString());
     }
 
     private static boolean differ(Bytes one, Bytes other) {

@@ -5,9 +5,8 @@ import dev.switchyard.core.timeline.DefinedLevels;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
-import dev.switchyard.core.timeline.LevelMeters;
+import dev.switchyard.core.timeline.LevelPatch;
 import dev.switchyard.core.timeline.Routing;
-import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** One cluster's {@link DefinedLevels}, and the times at which they can change. */
@@ -22,68 +22,46 @@ final class OwnersLevels {
     private final Routing routing;
     private final Settings settings;
     private final DefinedLevels defined;
+    private final List<LevelPatch> patches;
 
     OwnersLevels(Routing routing, Settings settings) {
         this.routing = routing;
         this.settings = settings;
         defined = new DefinedLevels(routing, settings);
+        patches = LevelPatch.allIn(routing, settings);
     }
 
     /** No owner defines a level in an earlier window; {@link Long#MAX_VALUE} if none ever does. */
     long sinceS(long firstWindowS) {
-        long sinceS = Long.MAX_VALUE;
-        for (Epoch epoch : defined.changes()) {
-            LevelMeters build = epoch.levels();
-            long fromS =
-                    build != null ? build.fromS() : firstReplacedS(Objects.requireNonNull(epoch.order()), firstWindowS);
-            sinceS = Math.min(
-                    sinceS, Math.max(firstWindowS, build != null && addsLevels(epoch) ? earliestLateS(build) : fromS));
-        }
-        return sinceS;
+        LongStream changedS = defined.changes().stream()
+                .mapToLong(epoch -> epoch.levels() != null
+                        ? epoch.levels().fromS()
+                        : firstReplacedS(Objects.requireNonNull(epoch.order()), firstWindowS));
+        return LongStream.concat(changedS, patches.stream().mapToLong(LevelPatch::firstS))
+                .map(fromS -> Math.max(firstWindowS, fromS))
+                .reduce(Long.MAX_VALUE, Math::min);
     }
 
     /** The time before each patch that gave an owner new levels, for the buckets that it had throughout. */
     Stream<Speaker> beforePatches(LevelQuery.Part part, BucketSet wanted) {
         WindowRun run = part.windows();
         Stream.Builder<Speaker> found = Stream.builder();
-        defined.changes().stream().filter(this::addsLevels).forEach(epoch -> {
-            LevelMeters build = Objects.requireNonNull(epoch.levels());
-            long untilS = build.fromS();
-            long firstS = earliestLateS(build);
-            List<String> awaited = build.meters();
+        patches.forEach(patch -> {
+            long untilS = patch.atS();
+            long firstS = patch.firstS();
             BucketSet owned = wanted;
             for (long fromS = untilS; fromS > firstS && !owned.isEmpty(); ) {
                 Epoch owners =
                         routing.at(Window.containing(run.sizeS(), fromS - 1).startS());
-                owned = owned.intersection(owners.buckets(Lane.owner(build.version())));
+                owned = owned.intersection(owners.buckets(Lane.owner(patch.version())));
                 fromS = Math.max(
                         firstS,
                         Window.containing(run.sizeS(), owners.effectiveFromS() - 1)
                                 .endS());
-                found.add(new Speaker(part.asSizeS(), fromS, untilS, owned, null, List.of(), false, awaited));
+                found.add(new Speaker(part.asSizeS(), fromS, untilS, owned, null, List.of(), false, patch.meters()));
             }
         });
         return found.build().filter(before -> before.fromS() < run.toS() && run.fromS() <= before.untilS());
-    }
-
-    /** After a patch by release 0.5, spans have sealed without its late starts, and so must stay. */
-    private boolean addsLevels(Epoch epoch) {
-        LevelMeters build = epoch.levels();
-        if (build == null || build.fromS() == 0 || epoch.clusterVersion() < ClusterVersion.SECOND) {
-            return false;
-        }
-        Routing before = new Routing(routing.epochs().stream()
-                .takeWhile(earlier -> earlier.number() < epoch.number())
-                .toList());
-        return !before.levelsOf(build.version()).containsAll(build.meters())
-                && before.epochs().stream().anyMatch(earlier -> earlier.owners().containsKey(build.version()));
-    }
-
-    /** No event that reaches the build in time has an earlier time. */
-    private long earliestLateS(LevelMeters build) {
-        long loggedS = Math.min(build.fromS(), Objects.requireNonNullElse(build.backlogFromS(), Long.MAX_VALUE));
-        return Window.containing(settings.smallestS(), Math.max(0, loggedS - LevelHistory.sealDelayS(settings)))
-                .startS();
     }
 
     /** Each version's windows seal in order, so the recompute found all sealed that its slowest had let seal. */

@@ -49,10 +49,6 @@ final class Undefined {
         return firstFrom(Math.max(fromNanos, definedAtNanos(level)));
     }
 
-    boolean awaitsPatch(Step level) {
-        return definedAtNanos(level) > level.timeNanos();
-    }
-
     private long definedAtNanos(Step level) {
         long setNanos = level.timeNanos();
         for (Speaker before : beforePatches) {

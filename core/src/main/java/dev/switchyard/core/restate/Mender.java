@@ -1,5 +1,6 @@
 package dev.switchyard.core.restate;
 
+import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.Order;
 import dev.switchyard.core.revision.Recompute;
@@ -7,20 +8,24 @@ import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.revision.Tenants;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.core.timeline.LevelPatch;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 
-/** Carries out each recomputed window's {@link Order} once it has sealed. Two nodes may do so at once, which only wastes work. */
+/** Carries out each automatic {@link Order} once its window has sealed. Two nodes may do so at once, which only wastes work. */
 public final class Mender {
     private static final long REST_MS = 10_000;
 
     private final RestateHost node;
     private boolean hasKeptOlderBuilds;
+    private boolean hasOrders;
     private long mendedEpoch;
     private long restUntilMs = Long.MIN_VALUE;
 
@@ -28,14 +33,19 @@ public final class Mender {
         this.node = node;
     }
 
-    /** It asks nobody, so a cluster without recomputes pays for one look at its start. */
+    /** It asks nobody, so a cluster that can have no order pays for one look at its start. */
     public boolean isDue(long nowMs) {
-        return !hasKeptOlderBuilds
-                || (nowMs >= restUntilMs
-                        && node.timeline().routing().epochs().stream()
-                                .filter(epoch -> epoch.number() > mendedEpoch)
-                                .map(Epoch::order)
-                                .anyMatch(order -> order != null && order.kind() == LedgerOrder.Kind.REPLACE));
+        return !hasKeptOlderBuilds || (nowMs >= restUntilMs && (hasOrders || mayHaveNewOrders()));
+    }
+
+    /** A backfill can bring a late start at any time. */
+    private boolean mayHaveNewOrders() {
+        Routing routing = node.timeline().routing();
+        return !LevelPatch.allIn(routing, node.settings()).isEmpty()
+                || routing.epochs().stream()
+                        .filter(epoch -> epoch.number() > mendedEpoch)
+                        .map(Epoch::order)
+                        .anyMatch(order -> order != null && order.kind() == LedgerOrder.Kind.REPLACE);
     }
 
     /** Returns why some mends failed; nothing if the ledger did not answer. */
@@ -54,12 +64,17 @@ public final class Mender {
     }
 
     private List<String> mend(Cut cut) {
-        mendedEpoch = cut.unfinished().toMend().isEmpty() ? cut.epoch() : 0;
+        hasOrders = !cut.unfinished().toMend().isEmpty();
+        mendedEpoch = cut.epoch();
         List<String> failures = new ArrayList<>();
         for (Order order : cut.due().stream().filter(Order::needsMending).toList()) {
             Window window = order.target().span();
             try {
-                mend(order, cut);
+                if (order.levelPatch() == null) {
+                    mendBackfills(order, cut);
+                } else {
+                    mendLevels(order, cut);
+                }
             } catch (RuntimeException e) {
                 // Unless an operator or another node has done it meanwhile.
                 if (node.revise(new Revise.MendFailed(window)).due().contains(order.in(Order.State.OPEN))) {
@@ -70,7 +85,33 @@ public final class Mender {
         return failures;
     }
 
-    private void mend(Order order, Cut cut) {
+    /** After the backfills, whose mend would take these adjustments back. */
+    private void mendLevels(Order order, Cut cut) {
+        boolean mustWait = cut.unfinished().toMend().stream()
+                .anyMatch(other -> other.recompute() != null && other.cells().meets(order.cells()));
+        if (!mustWait && hasSealed(order.target().span())) {
+            Revise.Begin plan = new Revise.Begin(node.newId(), order.cells(), Map.of(), null, order.levelPatch());
+            new Reconciler(node, plan, begun -> MissedChanges.recounts(node, order, begun)).run();
+        }
+    }
+
+    /** With all its parts, which may have other owners. */
+    private boolean hasSealed(Window large) {
+        return node.settings().windowsS().stream()
+                .sorted(Comparator.reverseOrder())
+                .allMatch(sizeS -> node
+                        .read(
+                                new Window(sizeS, large.startS()),
+                                (int) (large.sizeS() / sizeS),
+                                Selection.NONE,
+                                0,
+                                (block, place) -> {})
+                        .stream()
+                        .allMatch(read -> read.expired()
+                                || (read.header() != null && read.header().sealed())));
+    }
+
+    private void mendBackfills(Order order, Cut cut) {
         Window window = order.target().span();
         Tenants tenants = order.cells().tenants();
         Map<String, Build> deployed = node.builds();

@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,7 +28,7 @@ final class Reconciler {
 
     private final RestateHost node;
     private final Revise.Begin plan;
-    private final List<Recount> recounts;
+    private final Function<Cut, List<Recount>> recounts;
     private final List<Listed> listed = new ArrayList<>();
 
     private long found;
@@ -36,11 +37,20 @@ final class Reconciler {
 
     /** @param recounts one for each build of the recipe */
     Reconciler(RestateHost node, Cells cells, List<Recount> recounts, Revise.@Nullable Asked asked) {
+        this(node, new Revise.Begin(node.newId(), cells, buildsOf(recounts), asked), any -> recounts);
+    }
+
+    /** @param recounts it is asked at each pass */
+    Reconciler(RestateHost node, Revise.Begin plan, Function<Cut, List<Recount>> recounts) {
         this.node = node;
+        this.plan = plan;
         this.recounts = recounts;
+    }
+
+    private static Map<String, String> buildsOf(List<Recount> recounts) {
         Map<String, String> builds = new TreeMap<>();
         recounts.forEach(each -> builds.putAll(each.builds()));
-        plan = new Revise.Begin(node.newId(), cells, builds, asked);
+        return builds;
     }
 
     /** Returns how many adjustments it would publish. */
@@ -94,7 +104,7 @@ final class Reconciler {
         long largestS = node.settings().largestS();
         long leastS =
                 Math.max(1, node.limits().smallestWindows() * node.settings().smallestS() / largestS) * largestS;
-        for (Recount recount : recounts) {
+        for (Recount recount : recounts.apply(cut)) {
             new RecountInPieces(recount, cut, (blocks, doneUntilS) -> {
                         differences.accept(blocks, doneUntilS);
                         blocks.forEach(this::note);

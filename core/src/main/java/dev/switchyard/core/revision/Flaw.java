@@ -30,6 +30,7 @@ public record Flaw(
                 + " If there was none, or you accept that, run `switchyard confirm-restore --corrections`"),
         RESENDS("%s counts an event again if a lost cluster had it, and it is resent with a new time."
                 + " If no sender does that, or you accept it, run `switchyard confirm-restore --resends`"),
+        LATE_START("%s may lack the stop of a level that a late event set before a patch defined it"),
         LOST_ENTRIES("%s may lack accepted events, which `declare-current` gave up"),
         UNREPLACED("%s may have rows of a replaced build, since a recompute was abandoned or had no log for it");
 

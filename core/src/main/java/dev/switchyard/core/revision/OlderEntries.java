@@ -8,7 +8,6 @@ import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.job.Aggregate;
 import java.util.List;
-import java.util.Objects;
 
 /**
  * Does what the ledger's entries of releases 0.3 and 0.4 did. Those restated in pieces that counted at once, and sent each
@@ -81,7 +80,8 @@ final class OlderEntries {
             case MENDED ->
                 revisions.orders.removeIf(order -> order.target().equals(span)
                         && order.needsMending()
-                        && Objects.requireNonNull(order.recompute()).epoch() == basis.head());
+                        && order.recompute() != null
+                        && order.recompute().epoch() == basis.head());
             case ENDS_A_RUN -> runs.removeIf(run -> run.id == slice.run());
             default -> {}
         }

@@ -1,12 +1,12 @@
 package dev.switchyard.core.revision;
 
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.LevelPatch;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -18,13 +18,19 @@ import org.jspecify.annotations.Nullable;
  * @param target what to restate to carry it out
  * @param recompute if set, the target is one recomputed window, and only its backfills are left to do
  * @param tornAfter if set, release 0.4 recorded a part of a restatement of these cells after this position
+ * @param levelPatch if set, the target is one of the largest windows, which may lack the changes that followed a {@link LateStart}
  */
 public record Order(
         Target target,
         Cells cells,
         @Nullable Recompute recompute,
         @Nullable Long tornAfter,
-        State state) {
+        State state,
+        @Nullable LevelPatch levelPatch) {
+    public Order(Target target, Cells cells, @Nullable Recompute recompute, @Nullable Long tornAfter, State state) {
+        this(target, cells, recompute, tornAfter, state, null);
+    }
+
     public enum State {
         /** The cluster carries it out by itself, so it cannot be abandoned. */
         AUTOMATIC,
@@ -40,35 +46,44 @@ public record Order(
         return new Order(Target.of(window), Cells.of(window, Tenants.of(buckets)), recompute, null, State.AUTOMATIC);
     }
 
+    static Order ofLateStarts(Target large, Cells cells, LevelPatch patch) {
+        return new Order(large, cells, null, null, State.AUTOMATIC, patch);
+    }
+
     public Order with(Cells others) {
-        return new Order(target, others, recompute, tornAfter, state);
+        return new Order(target, others, recompute, tornAfter, state, levelPatch);
     }
 
     public Order in(State next) {
-        return new Order(target, cells, recompute, tornAfter, next);
+        return new Order(target, cells, recompute, tornAfter, next, levelPatch);
     }
 
-    /** Whether this cluster is to compute a recomputed window's backfills again. */
+    /** Whether this cluster is to compute a recomputed window's backfills again, or what followed a late start. */
     public boolean needsMending() {
-        return recompute != null && state != State.INHERITED;
+        return (recompute != null || levelPatch != null) && state != State.INHERITED;
     }
 
     /** Whether invoices wait for it. Nobody takes one of a recomputed window before that has sealed. */
     public boolean isDue(Predicate<Window> isSealed) {
+        if (levelPatch != null) {
+            return cells.runs().stream().anyMatch(run -> isSealed.test(run.window(0)));
+        }
         return recompute == null || isSealed.test(target.span());
     }
 
-    /** Who is to mend it. */
+    /** Who is to mend its backfills. */
     public List<Recompute.Share> menders(Map<String, Build> deployed, Routing routing) {
-        return Objects.requireNonNull(recompute).shares(target.span(), deployed, routing);
+        return recompute == null ? List.of() : recompute.shares(target.span(), deployed, routing);
     }
 
     /** What is left if it is abandoned in these cells. A restatement that has recorded nothing leaves nothing. */
     Optional<Flaw> abandonedIn(Cells abandoned) {
         return Optional.of(cells.intersection(abandoned))
-                .filter(left -> left.any() && (recompute != null || tornAfter != null))
+                .filter(left -> left.any() && (recompute != null || tornAfter != null || levelPatch != null))
                 .map(left -> new Flaw(
-                        recompute != null ? Flaw.Cause.RECOMPUTE : Flaw.Cause.RESTATEMENT,
+                        levelPatch != null
+                                ? Flaw.Cause.LATE_START
+                                : recompute != null ? Flaw.Cause.RECOMPUTE : Flaw.Cause.RESTATEMENT,
                         left,
                         state == State.INHERITED,
                         null));
@@ -80,6 +95,11 @@ public record Order(
             return ("a restore has computed events from before a patch with the patched build, so totals may have changed. Run"
                             + " `restate %s` with a version, or with --abandon to accept them")
                     .formatted(target.options());
+        }
+        if (levelPatch != null) {
+            return ("a late event set the level %s before a patch defined it, and the log is searched for its stop once %s has sealed."
+                            + " If this lasts longer, run `restate %s` with a version, or with --abandon")
+                    .formatted(String.join(" or ", levelPatch.meters()), target.span(), target.options());
         }
         return recompute != null
                 ? ("the backfills of a recomputed window are being restated, which has begun and not finished. If this lasts, run"

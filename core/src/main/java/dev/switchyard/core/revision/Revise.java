@@ -3,10 +3,12 @@ package dev.switchyard.core.revision;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.LevelPatch;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A step of a correction, in the ledger's log. Any may be lost, or come twice or late. */
@@ -29,13 +31,23 @@ public sealed interface Revise {
      *
      * @param draft unlike any other's
      * @param builds by version, those that compute it
-     * @param asked null if the cluster mends a recomputed window's backfills
+     * @param asked null if the cluster mends by itself
+     * @param levelPatch if set, it mends what followed that patch's late starts, and no backfills
      */
     record Begin(
             long draft,
             Cells cells,
             Map<String, String> builds,
-            @Nullable Asked asked) implements Revise {}
+            @Nullable Asked asked,
+            @Nullable LevelPatch levelPatch) implements Revise {
+        public Begin(long draft, Cells cells, Map<String, String> builds, @Nullable Asked asked) {
+            this(draft, cells, builds, asked, null);
+        }
+
+        boolean mends(Order order) {
+            return order.needsMending() && Objects.equals(order.levelPatch(), levelPatch);
+        }
+    }
 
     /**
      * Adds some bytes of a list of adjustments to a draft.

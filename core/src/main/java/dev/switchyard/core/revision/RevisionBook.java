@@ -14,8 +14,11 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -30,18 +33,29 @@ public final class RevisionBook {
      *
      * @param leastPosition new positions lie above it
      * @param leastBuilds by patched version, the oldest build whose adjustments are taken
+     * @param sealedBy empty unless an earlier cluster sealed the window
      */
     public record Ledger(
             LongSupplier timeS,
             Supplier<Routing> routing,
             LongSupplier leastPosition,
-            Supplier<Map<String, String>> leastBuilds) {}
+            Supplier<Map<String, String>> leastBuilds,
+            Function<Window, Optional<LateStarts.Ancestor>> sealedBy) {
+        public Ledger(
+                LongSupplier timeS,
+                Supplier<Routing> routing,
+                LongSupplier leastPosition,
+                Supplier<Map<String, String>> leastBuilds) {
+            this(timeS, routing, leastPosition, leastBuilds, any -> Optional.empty());
+        }
+    }
 
     private final Settings settings;
     private final Ledger ledger;
     private final AdjustmentBook adjustments;
     private final Revisions revisions;
     private final Drafts drafts;
+    private final LateStarts lateStarts;
     private final OlderLists olderLists;
     private final OlderEntries olderEntries;
 
@@ -51,6 +65,7 @@ public final class RevisionBook {
         adjustments = new AdjustmentBook(store);
         revisions = new Revisions(store);
         drafts = new Drafts(adjustments, revisions, settings.windowsS());
+        lateStarts = new LateStarts(settings, store, ledger, revisions, drafts);
         olderLists = new OlderLists(adjustments, revisions, settings);
         olderEntries = new OlderEntries(olderLists, ledger);
     }
@@ -88,6 +103,7 @@ public final class RevisionBook {
         }
         blocks.forEach(block -> adjustments.add(
                 block, ledger.timeS().getAsLong(), ledger.leastPosition().getAsLong()));
+        blocks.forEach(lateStarts::backfilled);
         adjustments.pass(last);
     }
 
@@ -160,7 +176,7 @@ public final class RevisionBook {
     private boolean isWanted(Revise.Begin plan) {
         return !isReplaced(plan.builds())
                 && (plan.asked() == null
-                        ? revisions.awaitMending(plan.cells())
+                        ? revisions.awaitMending(plan)
                         : !ledger.routing().get().closed());
     }
 
@@ -240,6 +256,10 @@ public final class RevisionBook {
     public void convert() {
         olderLists.convertOnce(
                 ledger.leastPosition().getAsLong(), ledger.routing().get());
+    }
+
+    public LateStarts lateStarts() {
+        return lateStarts;
     }
 
     public AdjustmentView adjustments() {

@@ -87,18 +87,19 @@ final class Revisions {
         flaws.removeIf(flaw -> !flaw.cells().any());
     }
 
-    /** Whether all these cells' backfills are still to be mended. */
-    boolean awaitMending(Cells cells) {
-        return !unfinished().toMend().stream()
+    /** Whether all the draft's cells are still to be mended. */
+    boolean awaitMending(Revise.Begin draft) {
+        return !orders.all().stream()
+                .filter(draft::mends)
                 .map(Order::cells)
-                .reduce(cells, Cells::minus)
+                .reduce(draft.cells(), Cells::minus)
                 .any();
     }
 
     void swapIn(Revise.Begin draft) {
         Revise.Asked asked = draft.asked();
         if (asked == null) {
-            withdraw(draft.cells(), Order::needsMending);
+            withdraw(draft.cells(), draft::mends);
             return;
         }
 

@@ -2,6 +2,7 @@ package dev.switchyard.core.rows;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Durations;
+import dev.switchyard.protocol.EventFormat;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.regex.Pattern;
@@ -19,6 +20,10 @@ public record LevelChange(Bytes dimensions, long timeNanos, long expiresS, Bytes
 
     public static String member(long timeNanos, long expiresS, String key) {
         return timeNanos + " " + expiresS + " " + key;
+    }
+
+    public long timeS() {
+        return Math.floorDiv(timeNanos, EventFormat.NANOS_PER_SECOND);
     }
 
     static boolean isMember(String text) {

@@ -22,7 +22,8 @@ public final class BackfillMender implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(BackfillMender.class);
     private static final long LOOK_EVERY_MS = 500;
 
-    private static final String TASK = "restate the backfills of a recomputed window, which invoices wait for";
+    private static final String TASK =
+            "restate the backfills of a recomputed window, or a level's late starts, which invoices wait for";
 
     private final LastingFailures failures;
     private final Mender mender;

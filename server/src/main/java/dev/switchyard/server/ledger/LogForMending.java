@@ -5,8 +5,11 @@ import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.LevelPatch;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How much of a node's logs a recompute still needs for its windows' backfills, whatever the retention. A guard's
  * repair cannot be refused, so its unsealed windows need theirs beforehand. Only the ledger's root knows, and it is asked only
- * during a guard and after a recompute. Any thread may call it.
+ * during a guard, after a recompute, and after a {@link LevelPatch}, whose late starts need the log too. Any thread may call it.
  */
 public final class LogForMending {
     private static final long ASK_EVERY_MS = 1_000;
@@ -27,6 +30,7 @@ public final class LogForMending {
     private boolean held;
 
     private @Nullable GuardedLog guarded;
+    private List<LevelPatch> patches = List.of();
     private long sealedThroughS;
     private long readEpoch;
     private long orderedEpoch;
@@ -49,6 +53,14 @@ public final class LogForMending {
         }
         long neededAfterS =
                 guarded == null ? staleAfterS : Math.min(staleAfterS, guarded.afterS(sealedThroughS, timeline));
+        for (LevelPatch patch : patches) {
+            long missedUntilS = patch.missedUntilS(timeline.routing(), timeline.timeS());
+            if (sealedThroughS < settings.sealsAtS(Window.containing(settings.largestS(), missedUntilS))) {
+                neededAfterS = Math.min(
+                        neededAfterS,
+                        Window.containing(settings.largestS(), patch.firstS()).startS() - 1);
+            }
+        }
         boolean known = answeredEpoch >= orderedEpoch;
         if ((!known || neededAfterS != Long.MAX_VALUE) && nowMs.getAsLong() >= askAtMs) {
             askAtMs = Long.MAX_VALUE;
@@ -61,6 +73,7 @@ public final class LogForMending {
         readEpoch = timeline.routing().newestNumber();
         Recomputes recomputes = new Recomputes(timeline, settings);
         guarded = new GuardedLog(recomputes, any -> true);
+        patches = LevelPatch.allIn(timeline.routing(), settings);
         held = recomputes.holdsAny();
         orderedEpoch = recomputes.lastOrders().values().stream()
                 .mapToLong(Epoch::number)

@@ -1,0 +1,138 @@
+package dev.switchyard.core.restate;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.switchyard.core.ledger.reply.AdjustmentSpan;
+import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.revision.AbsentOwners;
+import dev.switchyard.core.revision.Cells;
+import dev.switchyard.core.revision.Cut;
+import dev.switchyard.core.revision.LateStart;
+import dev.switchyard.core.revision.Order;
+import dev.switchyard.core.revision.Recompute;
+import dev.switchyard.core.rows.LevelChange;
+import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.timeline.LevelPatch;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Window;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** Finds the changes that a key had after its {@link LateStart}, and that the build before the patch did not record. */
+final class MissedChanges {
+    private record Key(String tenant, String meter, String name) {
+        Key(RowReader row, LevelChange change) {
+            this(row.tenant(), row.meter(), new String(change.key().copy(), UTF_8));
+        }
+    }
+
+    private final RestateHost node;
+    private final Routing routing;
+    private final Window large;
+    private final Cells cells;
+    private final LevelPatch patch;
+    private final Map<Key, Long> startsNanos = new HashMap<>();
+
+    private MissedChanges(RestateHost node, Order order) {
+        this.node = node;
+        routing = node.timeline().routing();
+        large = order.target().span();
+        cells = order.cells();
+        patch = Objects.requireNonNull(order.levelPatch());
+    }
+
+    /** None, and so no need of the log, if no key has such a start. */
+    static List<Recount> recounts(RestateHost node, Order order, Cut cut) {
+        return new MissedChanges(node, order).recounts(cut);
+    }
+
+    private List<Recount> recounts(Cut cut) {
+        node.settings().windowsS().forEach(sizeS -> findStarts(sizeS, cut));
+        Map<String, Build> builds = new HashMap<>();
+        Map<String, Set<String>> metersByBuild = new TreeMap<>();
+        startsNanos.keySet().stream().map(Key::meter).distinct().forEach(meter -> {
+            Build build = buildOf(meter);
+            builds.put(build.id(), build);
+            metersByBuild.computeIfAbsent(build.id(), first -> new TreeSet<>()).add(meter);
+        });
+        List<Recount> recounts = new ArrayList<>();
+        metersByBuild.forEach((id, meters) -> {
+            for (long sizeS : node.settings().windowsS()) {
+                recounts.add(new Recount(
+                        node,
+                        List.of(sizeS),
+                        Build.versionOf(id),
+                        Objects.requireNonNull(builds.get(id)),
+                        false,
+                        row -> meters.contains(row.meter()) && wasMissed(row, sizeS)));
+            }
+        });
+        recounts.forEach(recount -> recount.requirePossible(large, cut));
+        return recounts;
+    }
+
+    private void findStarts(long sizeS, Cut cut) {
+        Selection rows = new Selection(null, cells.tenants().touchedBuckets());
+        Window first = Window.containing(sizeS, patch.firstS());
+        long untilS = Window.containing(sizeS, Math.min(patch.atS(), large.endS()) - 1)
+                .endS();
+        node.read(
+                first,
+                (int) ((untilS - first.startS()) / sizeS),
+                rows,
+                Long.MAX_VALUE,
+                (block, place) -> noteStarts(new Window(sizeS, first.startS() + place * sizeS), block));
+        for (AdjustmentSpan left = new AdjustmentSpan(first, untilS, rows, cut.newest(), null); left != null; ) {
+            AdjustmentSpan.Page page = node.firstPage(left);
+            page.blocks().forEach(block -> noteStarts(block.window(), block.rows()));
+            left = left.after(page);
+        }
+    }
+
+    private void noteStarts(Window window, Bytes rows) {
+        for (RowReader row = new RowReader(rows); row.next(); ) {
+            LevelChange start = LateStart.in(row, window, patch, routing);
+            if (start != null) {
+                startsNanos.merge(new Key(row, start), start.timeNanos(), Math::min);
+            }
+        }
+    }
+
+    /** @param difference a row of how the windows differ once they are computed again */
+    private boolean wasMissed(RowReader difference, long sizeS) {
+        LevelChange change = LevelChange.of(difference);
+        if (change == null || difference.count() <= 0) {
+            return false;
+        }
+        Window window = Window.containing(sizeS, change.timeS());
+        return startsNanos.getOrDefault(new Key(difference, change), Long.MAX_VALUE) <= change.timeNanos()
+                && cells.at(window).holds(difference)
+                && routing.at(window.startS()).owner(difference.bucket()).equals(patch.version());
+    }
+
+    /** The one that would bill a backfill of that level. */
+    private Build buildOf(String meter) {
+        Map<String, Build> deployed = node.builds();
+        String version = patch.version();
+        Optional<String> keptId = AbsentOwners.levelsLeftTo(version, routing, deployed.keySet()).entrySet().stream()
+                .filter(left -> left.getValue().contains(meter))
+                .map(Map.Entry::getKey)
+                .findAny();
+        Build build = keptId.isPresent()
+                ? node.keptBuilds().get(keptId.orElseThrow())
+                : deployed.get(deployed.containsKey(version) ? version : Recompute.baseOf(routing, deployed.keySet()));
+        if (build == null) {
+            throw Obstacle.refused("the cluster has no build of " + version + " that defines the level " + meter);
+        }
+        return build;
+    }
+}

@@ -1,0 +1,153 @@
+package dev.switchyard.core.revision;
+
+import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.adjustment.AdjustmentKeys;
+import dev.switchyard.core.adjustment.SortedStore;
+import dev.switchyard.core.rows.LevelChange;
+import dev.switchyard.core.rows.LevelTotals;
+import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.DefinedLevels;
+import dev.switchyard.core.timeline.LevelPatch;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Window;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Finds each {@link LateStart} as its row reaches the ledger, and orders the log searched for its key's next events. */
+public final class LateStarts {
+    /** A cluster that this one was restored from. */
+    public record Ancestor(Routing routing, List<Head> heads) {}
+
+    private final Settings settings;
+    private final RevisionBook.Ledger ledger;
+    private final Revisions revisions;
+    private final Drafts drafts;
+
+    /** A shard's, for its root: one for each patch and largest window. */
+    private final StoredList<LateStart> kept;
+
+    private List<LevelPatch> patches = List.of();
+    private long readEpoch;
+
+    LateStarts(Settings settings, SortedStore store, RevisionBook.Ledger ledger, Revisions revisions, Drafts drafts) {
+        this.settings = settings;
+        this.ledger = ledger;
+        this.revisions = revisions;
+        this.drafts = drafts;
+        kept = new StoredList<>(store, AdjustmentKeys.LATE_STARTS, LateStart.class);
+    }
+
+    private List<LevelPatch> patches() {
+        Routing routing = ledger.routing().get();
+        if (readEpoch != routing.newestNumber()) {
+            readEpoch = routing.newestNumber();
+            patches = LevelPatch.allIn(routing, settings);
+        }
+        return patches;
+    }
+
+    public Optional<LevelPatch> patchIn(long epoch) {
+        return patches().stream().filter(patch -> patch.epoch() == epoch).findAny();
+    }
+
+    /** It asks for the rows only just before such a patch. */
+    public List<LateStart> among(Window window, Supplier<Bytes> rows, long tickS) {
+        List<LateStart> found = new ArrayList<>();
+        for (LevelPatch patch : patches()) {
+            if (patch.reaches(window)) {
+                among(window, rows.get(), patch, ledger.routing().get(), tickS).ifPresent(found::add);
+            }
+        }
+        return found;
+    }
+
+    private Optional<LateStart> among(Window window, Bytes rows, LevelPatch patch, Routing routing, long tickS) {
+        NavigableMap<Long, List<String>> defined = new DefinedLevels(routing, settings).of(window, patch.version());
+        BitSet buckets = new BitSet();
+        long fromS = Long.MAX_VALUE;
+        for (RowReader row = new RowReader(rows); row.next(); ) {
+            LevelChange start = LateStart.in(row, window, patch, routing);
+            // Where a recompute has defined the level, it has recorded the stops too.
+            if (start != null
+                    && !Objects.requireNonNull(defined.floorEntry(start.timeS()))
+                            .getValue()
+                            .contains(row.meter())) {
+                buckets.set(row.bucket());
+                fromS = Math.min(fromS, start.timeS());
+            }
+        }
+        return buckets.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new LateStart(patch.epoch(), fromS, BucketSet.of(buckets.stream()), tickS));
+    }
+
+    /** If an earlier cluster sealed its window, the log that could tell is not here. */
+    void backfilled(AdjustmentBlock block) {
+        Window window = block.window();
+        among(window, block::rows, 0).forEach(this::order);
+        Ancestor era = ledger.sealedBy().apply(window).orElse(null);
+        if (era != null && LevelTotals.hasLevel(block.rows())) {
+            LevelPatch.allIn(era.routing(), settings).stream()
+                    .flatMap(patch -> among(window, block.rows(), patch, era.routing(), 0).stream())
+                    .map(start -> unrestated(Cells.of(window, Tenants.of(start.buckets())), era.heads().stream()))
+                    .map(cells -> new Flaw(Flaw.Cause.LATE_START, cells, true, null))
+                    .filter(flaw -> flaw.cells().any() && !revisions.flaws.all().contains(flaw))
+                    .forEach(revisions.flaws::add);
+        }
+    }
+
+    /** For a shard, which gives no orders. */
+    public void keep(LateStart start) {
+        Predicate<LateStart> same = other ->
+                other.epoch() == start.epoch() && largestAt(other.fromS()).equals(largestAt(start.fromS()));
+        if (kept.all().stream().anyMatch(same)) {
+            kept.replaceIf(same, start::and);
+        } else {
+            kept.add(start);
+        }
+    }
+
+    /** Those that a version's commits after a tick have added to. */
+    public List<LateStart> keptAfter(long tickS, String version) {
+        return kept.all().stream()
+                .filter(start -> start.tickS() > tickS
+                        && patchIn(start.epoch()).orElseThrow().version().equals(version))
+                .toList();
+    }
+
+    /** One order for each of the largest windows in which the old build may have passed over a later event. */
+    public void order(LateStart start) {
+        LevelPatch patch = patchIn(start.epoch()).orElseThrow();
+        List<Long> sizesS = settings.windowsS();
+        long untilS = patch.missedUntilS(ledger.routing().get(), ledger.timeS().getAsLong());
+        Cells missed = unrestated(
+                Cells.overlapping(start.fromS(), untilS, sizesS, Tenants.of(start.buckets())),
+                revisions.heads.all().stream());
+        drafts.overtake(missed);
+        for (Window large = largestAt(start.fromS()); large.startS() < untilS; large = largestAt(large.endS())) {
+            Target target = Target.of(large);
+            revisions.add(Order.ofLateStarts(target, missed.intersection(target.cells(sizesS)), patch));
+        }
+    }
+
+    /** A restatement has recorded every change. */
+    private Cells unrestated(Cells cells, Stream<Head> heads) {
+        return heads.filter(head -> !head.onlyBackfills())
+                .map(head -> head.target().cells(settings.windowsS()))
+                .reduce(cells, Cells::minus);
+    }
+
+    private Window largestAt(long timeS) {
+        return Window.containing(settings.largestS(), timeS);
+    }
+}
