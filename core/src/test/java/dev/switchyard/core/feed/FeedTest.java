@@ -59,6 +59,18 @@ class FeedTest {
     }
 
     @Test
+    void aWorkerThatHasHadItsFillGetsTheRestOnceItGivesCredit() {
+        busy = true;
+        while (handedOver.size() == log.size() - 1) {
+            applyBatch(null);
+        }
+
+        feed.credited(around.maxUncreditedBytes());
+
+        assertThat(handedOver.get(handedOver.size() - 1)).containsExactly(log.size() - 1L);
+    }
+
+    @Test
     void aBusyWorkerGetsEachEntryAtOnce() {
         busy = true;
         applyBatch(null);

@@ -3,6 +3,7 @@ package dev.switchyard.core.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.RandomEvents;
+import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
@@ -16,6 +17,24 @@ import org.junit.jupiter.api.Test;
 class VoidBatchTest {
     private static final Settings SETTINGS = Settings.of(List.of(60L), 900, 300, 2, 1);
     private static final Timeline TIMELINE = Timeline.founding("v1", false).withTick(RandomEvents.NOW_S);
+
+    @Test
+    void aDeposedLeadersFirstBatchDoesNotPassForTheNewLeaders() {
+        PartitionState state = new PartitionState(SETTINGS, RandomEvents.KEY, new NoIdentities(), Checkpoint.START);
+        state.apply(0, new PartitionEntry.Barrier(10).encode());
+        state.apply(1, new PartitionEntry.Barrier(20).encode());
+
+        state.apply(2, firstBatchAfter(0));
+        assertThat(state.timeS()).isZero();
+        state.apply(3, firstBatchAfter(1));
+        assertThat(state.timeS()).isEqualTo(RandomEvents.NOW_S);
+    }
+
+    private static Bytes firstBatchAfter(long barrier) {
+        return new PartitionEntry.Batch(
+                        barrier, 0, 0, 0, TIMELINE.after(0, 0), List.of(), EventBlock.EMPTY, Backfill.NONE)
+                .encode();
+    }
 
     @Test
     void aBatchThatFollowsALostOneConfirmsNeither() {
