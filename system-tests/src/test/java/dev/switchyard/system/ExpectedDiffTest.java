@@ -10,7 +10,6 @@ import dev.switchyard.job.Job;
 import dev.switchyard.job.Meters;
 import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
-import java.time.Instant;
 import java.util.Map;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -58,12 +57,20 @@ class ExpectedDiffTest {
         assertThat(CLUSTER.status().ramp().phase()).isEqualTo(Phase.SHADOW);
         assertThat(CLUSTER.run("status").exits(0).stdout()).contains("no rows are compared yet");
 
-        Instant time = bills.now();
-        bills.send(1, "calls", time, Map.of("value", 5));
-        // A shadow sees a window as of its close, which that event may miss on a busy machine.
-        bills.awaitUnderTraffic(
-                "the ramp is stopped", () -> CLUSTER.status().ramp().phase() == Phase.STOPPED, "calls");
-        bills.awaitFinal(Window.containing(2, time.getEpochSecond()), "v1: 5");
+        Window window = sendOneOnTime();
+        bills.awaitPhase(Phase.STOPPED);
+        bills.awaitFinal(window, "v1: 5");
+    }
+
+    /** A shadow sees a window as of its close. An event that misses that on a busy machine is followed by one in a later window. */
+    private Window sendOneOnTime() {
+        while (true) {
+            Window window = Window.containing(2, bills.now().getEpochSecond() + 2);
+            bills.send(1, "calls", start(window), Map.of("value", 5));
+            if (bills.now().getEpochSecond() < window.endS()) {
+                return window;
+            }
+        }
     }
 
     @Test

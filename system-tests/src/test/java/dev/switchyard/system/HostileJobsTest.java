@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -37,8 +38,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @Tag("long")
 class HostileJobsTest {
-    /** Each shows the state with a chance of a twelfth: its events must meet in one log, and only the second be sampled. */
-    private static final int MACHINES = 301;
+    /** Each shows the state with a chance of a quarter: only the second of its two events must be sampled. */
+    private static final int MACHINES = 101;
 
     @RegisterExtension
     static final TestCluster CLUSTER = TestCluster.small();
@@ -223,8 +224,9 @@ class HostileJobsTest {
         Instant start = Instant.ofEpochSecond(Instant.now().getEpochSecond() / 2 * 2 + 2);
         List<Map<String, Object>> events = new ArrayList<>();
         for (int vm = 0; vm < MACHINES; vm++) {
+            String id = UUID.randomUUID().toString(); // With one id, both go to one log.
             for (String type : List.of("started", "stopped")) {
-                events.add(HttpUser.event("machines", type, start, Map.of("vm", vm, "value", 4)));
+                events.add(HttpUser.event(id, "machines", type, start, Map.of("vm", vm, "value", 4)));
             }
         }
         new HttpUser(CLUSTER.api()).send(events);

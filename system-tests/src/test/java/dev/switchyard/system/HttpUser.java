@@ -27,7 +27,7 @@ record HttpUser(ClusterApi api) {
         return event(UUID.randomUUID().toString(), tenant, type, time, data);
     }
 
-    private static Map<String, Object> event(String id, String tenant, String type, Instant time, Map<String, ?> data) {
+    static Map<String, Object> event(String id, String tenant, String type, Instant time, Map<String, ?> data) {
         return Map.of(
                 "specversion",
                 "1.0",

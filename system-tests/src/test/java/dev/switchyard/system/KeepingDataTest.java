@@ -120,12 +120,16 @@ class KeepingDataTest {
             JsonNode sent =
                     fresh.run("send", held, "--backfill", "--json").exits(1).json();
 
-            assertThat(sent.get("adjusted").asInt()).isEqualTo(2 * TENANTS);
-            assertThat(sent.get("duplicate").asInt()).isEqualTo(TENANTS);
+            // A backfill that is sent again, as when its log changes leader, may be a duplicate of itself.
+            int ofThemselves = 2 * TENANTS - sent.get("adjusted").asInt();
+            assertThat(ofThemselves).isBetween(0, sent.get("retried").asInt());
+            assertThat(sent.get("duplicate").asInt()).isEqualTo(TENANTS + ofThemselves);
             assertThat(sent.get("refused").asInt()).as("the forgotten ones").isEqualTo(TENANTS);
-            JsonNode usage = new HttpUser(fresh.api())
-                    .get(HttpUser.usagePath("tenant-7", 2, counted.startS(), counted.endS() + 2));
-            assertThat(usage.at("/adjusted_totals/0/count").asInt()).isEqualTo(3);
+            for (int tenant = 0; tenant < TENANTS; tenant++) {
+                JsonNode usage = new HttpUser(fresh.api())
+                        .get(HttpUser.usagePath("tenant-" + tenant, 2, counted.startS(), counted.endS() + 2));
+                assertThat(usage.at("/adjusted_totals/0/count").asInt()).isEqualTo(3);
+            }
         }
     }
 

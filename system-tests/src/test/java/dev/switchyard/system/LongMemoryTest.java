@@ -88,11 +88,12 @@ class LongMemoryTest {
         SendResult never = sendOne("never");
         assertThat(never.verdict()).isEqualTo(Verdict.TOO_LATE);
         assertThat(never.mayHaveCounted()).isFalse();
-        assertThat(resend(sent)).containsOnly("duplicate");
-        assertThat(resend(CLUSTER.status().logTime())).containsOnly("duplicate");
         // As from a dead letter, whose sender has since had the event accepted with a new time.
         assertThat(user.send("/v1/events?backfill=true", HttpUser.events("first", TENANTS, sent.minusSeconds(3600))))
                 .containsOnly("duplicate");
+        assertThat(resend(sent)).containsOnly("duplicate");
+        // This one comes last, since it renews the identities in memory.
+        assertThat(resend(CLUSTER.status().logTime())).containsOnly("duplicate");
         assertThat(CLUSTER.status().rememberedSince()).isBeforeOrEqualTo(sent);
         assertThat(CLUSTER.status().certainSince()).isNull();
     }

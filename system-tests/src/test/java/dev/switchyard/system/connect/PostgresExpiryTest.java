@@ -58,8 +58,10 @@ class PostgresExpiryTest {
             CLUSTER.done("restate", "--from", time, "--to", time.plusSeconds(4), "--with", "v2");
             CLUSTER.done(sink);
 
+            assertThatThrownBy(() -> postgres.sql("SELECT sum FROM switchyard.adjusted_totals WHERE window_s = 2"))
+                    .hasMessageContaining("cannot be trusted");
             // Later windows may expire between two passes, and are refused for that.
-            String restated = "SELECT sum FROM switchyard.adjusted_totals WHERE window_s = 2 AND window_start = '%s'"
+            String restated = "SELECT sum FROM switchyard.adjusted_totals WHERE window_s = 2 AND window_start <= '%s'"
                     .formatted(time);
             assertThatThrownBy(() -> postgres.sql(restated))
                     .hasMessageContainingAll("cannot be trusted", "as unrestated");
