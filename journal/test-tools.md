@@ -105,7 +105,7 @@ what clients sent, with their own rules and arithmetic.
 The simulator models Raft, the disks and the code in `server` that hosts the core, and does not move replicas. The `raft`
 tests, the system tests and `switchyard chaos` cover those.
 
-`mistakes.py` edits a scratch copy of the source, one mistake at a time, and counts the seeds of 200 that fail. It exits non-zero
+`mistakes.py` edits a scratch copy of the source, one mistake at a time, and runs the test that `mistakes.json` names for it. It exits non-zero
 if a mistake survives. When you add a safeguard to the core, add its removal there.
 
 ## `chaos`
