@@ -8,6 +8,8 @@
 
 **Fix.** `missed.tenants` has names and buckets, and `bucket_of` hashes as the cluster does. `period_totals` reads `missed` itself, so a long span costs it nothing. The path ends with `pg_temp`.
 
-**Cost.** The view cannot see a query's tenant, so it still fails for all, and still pays for long spans.
+For a flaw of named tenants, the view offers one failing row for each, which a condition on another tenant drops.
 
-**Test.** `SinkCorrectionsTest.aFlawInSomeBucketsHoldsUpNoOtherTenant`, `PeriodTotalsTest.anotherProgramsTemporaryTableHidesNoneOfTheSinks`.
+**Cost.** A flaw of buckets still fails the view for all: a view cannot see a query's tenant, and cannot list a bucket's tenants, since the flaw may be that one has no rows. It still pays for long spans.
+
+**Test.** `PeriodTotalsTest.aNamedTenantsFlawFailsOnlyTheQueriesOfTheViewThatTakeItIn`, `SinkCorrectionsTest.aFlawInSomeBucketsHoldsUpNoOtherTenant`, `PeriodTotalsTest.anotherProgramsTemporaryTableHidesNoneOfTheSinks`.

@@ -63,6 +63,12 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
             WHERE whole_before IS NULL AND whole_spans <> '{}' AND sealed AND window_s = ? AND window_start >= ? AND window_start < ?
             GROUP BY 1, 2, 3""" + ObstacleSpans.OR_WIDEN;
 
+    /** A sink of release 0.5 left only {@code sealed_before}. */
+    private static final String MISS_UNCOPIED = """
+            INSERT INTO missed SELECT window_s, since, ?, 'uncopied', NULL, ? FROM sizes,
+                greatest('epoch', CASE WHEN isfinite(whole_before) THEN whole_before ELSE sealed_before END) AS since
+            WHERE window_s = ? AND whole_before IS NOT NULL AND since < ?""" + ObstacleSpans.OR_WIDEN;
+
     /** Its rows get no more amendments or adjustments, so they leave the view. */
     void hideDroppedSizes() {
         schema.requireOwned();
@@ -102,6 +108,24 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
     }
 
     /**
+     * Call it before a pass. Windows come in any order, and their adjustments and levels after them. That is harmless for those that
+     * the last pass had as final, since the view then shows an earlier state of them. The others are listed until {@link #show}.
+     */
+    void noteUncopied(History before, Instant logTime) {
+        schema.requireOwned();
+        for (long sizeS : schema.selection().among(settings.windowsS())) {
+            Instant sealedBefore = sealedBefore(before, sizeS);
+            sql.update(
+                    MISS_UNCOPIED,
+                    sealedBefore,
+                    logTime,
+                    sizeS,
+                    sealedBefore.minusSeconds(settings.latenessS() + sizeS));
+        }
+        sql.commit();
+    }
+
+    /**
      * Call it once the feed of windows has been read to its end, and before their adjustments are stored.
      *
      * @param before the cluster's history from before that read
@@ -135,6 +159,9 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
 
     /** Lets queries have all that a pass has stored. If another sink has stored more meanwhile, what that awaits stays. */
     void show(History before, BackupRecord.Start cluster, ObstacleSpans obstacles) {
+        sql.update(
+                "DELETE FROM missed WHERE reason = 'uncopied' AND seen_at <= ?",
+                Instant.ofEpochSecond(before.newest().timeS()));
         for (long sizeS : schema.selection().among(settings.windowsS())) {
             sql.update(
                     """

@@ -7,6 +7,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Which of a cluster's windows came from a backup, and which may have lost events with an earlier cluster. */
@@ -54,13 +55,14 @@ record Inheritance(History history, Settings settings) {
         return Instant.ofEpochSecond(sinceShared(sharedEras).get(0).timeS());
     }
 
-    /** This cluster has all events that the last shared era had accepted by then. Null unless archives brought them here. */
+    /** This cluster has all events that the last shared era had accepted before then. Null unless archives brought them here. */
     @Nullable
     Instant archivedThrough(int sharedEras) {
         List<Era> eras = sinceShared(sharedEras);
         List<Era> lost = eras.subList(0, eras.size() - 1);
         return !lost.isEmpty() && lost.stream().allMatch(era -> era.relivedFromS() != null)
-                ? sharedUntil(sharedEras)
+                ? Instant.ofEpochSecond(Objects.requireNonNullElse(
+                        lost.get(0).archivedThroughS(), lost.get(0).timeS()))
                 : null;
     }
 

@@ -53,6 +53,7 @@ final class Passes {
      * @param before read after this object was made
      */
     long copyWindows(History before, Duration wait) {
+        coverage.noteUncopied(before, logTime(before));
         return copier.copyWindows(logTime(before), wait);
     }
 

@@ -37,6 +37,44 @@ final class Superseded {
             )
             DELETE FROM superseded_windows WHERE (replaced_by, window_s, window_start) IN (TABLE returned)""";
 
+    /** What a lost cluster had in a window's totals can be resent as backfills. So this compares each row with its backfills. */
+    private static final String FORGET_RESENT =
+            """
+            WITH wanted AS (SELECT ?::text AS cluster, ?::bigint AS size_s, ?::timestamptz AS start
+            ), old AS (
+                SELECT %1$s, sum(count), sum(sum), sum(without_value) FROM (
+                    SELECT %1$s, count, sum, without_value FROM superseded_totals, wanted WHERE replaced_by = cluster AND %2$s
+                    UNION ALL
+                    SELECT %1$s, count, sum, without_value FROM superseded_adjustments, wanted
+                    WHERE replaced_by = cluster AND %2$s AND reason = 'backfill') AS parts
+                GROUP BY %1$s
+            ), new AS (
+                SELECT %1$s, sum(count) OVER so_far, sum(sum) OVER so_far, sum(without_value) OVER so_far FROM (
+                    SELECT %1$s, count, sum, without_value, 0 AS position FROM totals, wanted WHERE %2$s
+                    UNION ALL
+                    SELECT %1$s, count, sum, without_value, position FROM adjustments, wanted
+                    WHERE %2$s AND reason = 'backfill' AND position > ?) AS parts
+                WINDOW so_far AS (PARTITION BY %1$s ORDER BY position)
+            ), returned AS (
+                SELECT * FROM wanted WHERE NOT EXISTS (TABLE old EXCEPT TABLE new) AND NOT EXISTS (
+                    SELECT FROM superseded_totals AS aside JOIN totals USING (window_s, window_start, tenant, meter_sha256, count)
+                    WHERE replaced_by = cluster AND %2$s AND aside.value IS DISTINCT FROM totals.value)
+            ), totals_gone AS (
+                DELETE FROM superseded_totals USING returned WHERE replaced_by = cluster AND %2$s
+            ), backfills_gone AS (
+                DELETE FROM superseded_adjustments USING returned WHERE replaced_by = cluster AND %2$s AND reason = 'backfill'
+            )
+            DELETE FROM superseded_windows USING returned WHERE replaced_by = cluster AND %2$s""".formatted("tenant, meter, aggregate, dimensions", "window_s = size_s AND window_start = start");
+
+    /** The windows that are set aside, each with its version and its last adjustment here. */
+    private static final String BACK = "SELECT concat_ws(' ', " + Sql.WINDOW + """
+            , version, position) FROM (SELECT DISTINCT window_s, window_start FROM superseded_windows) AS aside
+            LEFT JOIN windows USING (window_s, window_start)
+            CROSS JOIN LATERAL (
+                SELECT max(position) AS position FROM adjustments
+                WHERE window_s = aside.window_s AND window_start = aside.window_start) AS last
+            WHERE version IS NOT NULL OR position IS NOT NULL""";
+
     /** A cluster makes an archive's backfills again before any other, though at new positions and perhaps in other parts. */
     private static final String FORGET_BACKFILLS =
             """
@@ -74,7 +112,7 @@ final class Superseded {
     private final Schema schema;
     private final long sharedPosition;
     private final @Nullable Instant archivedThrough;
-    /** Windows, each with the version that differed. */
+    /** Windows, each in a state that differed. */
     private final Set<String> compared = new HashSet<>();
 
     private boolean first = true;
@@ -125,8 +163,7 @@ final class Superseded {
     }
 
     private int forgetWindows() {
-        List<String> back = sql.query("SELECT DISTINCT " + Sql.WINDOW
-                + " || ' ' || windows.version FROM superseded_windows JOIN windows USING (window_s, window_start)");
+        List<String> back = sql.query(BACK);
         int forgotten = 0;
         for (String version : back) {
             if (compared.add(version)) {
@@ -135,6 +172,7 @@ final class Superseded {
                 schema.requireOwned();
                 forgotten += sql.update(
                         FORGET_WINDOW, schema.cluster(), archivedThrough, window.sizeS(), start, window.sizeS(), start);
+                forgotten += sql.update(FORGET_RESENT, schema.cluster(), window.sizeS(), start, sharedPosition);
                 sql.commit();
             }
         }

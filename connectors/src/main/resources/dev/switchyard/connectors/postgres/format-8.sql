@@ -49,21 +49,11 @@ BEGIN
     USING HINT = 'Let the sink finish a pass, or read what there is from known_totals.';
 END $$;
 
--- A sum that leaves a window out is as wrong as one with bad rows, so a query that reaches a missed window fails.
--- The refusal stands for each column too, or a condition on a tenant would drop the row before it is raised. No two
--- columns are the same expression, or the planner would find that conditions on both cannot hold.
-CREATE OR REPLACE VIEW adjusted_totals AS
-SELECT window_s, window_start, tenant, meter, aggregate, dimensions, count, sum, without_value,
-    CASE
-        WHEN value IS NOT NULL OR aggregate NOT IN ('latest', 'distinct') OR count = without_value THEN value
-        WHEN window_start < (SELECT sealed_before FROM sizes WHERE window_s = known.window_s)
-            OR (SELECT sealed FROM windows WHERE window_s = known.window_s AND window_start = known.window_start)
-        THEN refuse_unmerged(tenant, meter, window_start)
-    END AS value
-FROM known_totals AS known
-UNION ALL
-SELECT missed.window_s, window_start, refusal || 'tenant', refusal || 'meter', refusal || 'aggregate', refusal::jsonb,
-    refusal::bigint, refusal::numeric, -refusal::bigint, -refusal::numeric
+CREATE VIEW missed_windows AS
+SELECT missed AS span, missed.window_s, window_start, tenants,
+    -- A bucket can hold any name, even one without a row here.
+    coalesce(NOT jsonb_path_exists(tenants, '$[*] ? (@.type() != "string")'), false) AS by_name,
+    reason = 'expired' AS expired
 FROM missed
 JOIN sizes ON sizes.window_s = missed.window_s AND copied
 CROSS JOIN LATERAL (
@@ -81,15 +71,49 @@ CROSS JOIN LATERAL (
     UNION ALL
     SELECT window_start FROM adjustments WHERE window_s = missed.window_s AND window_start >= since AND window_start < until
 ) AS starts
+-- What had expired before the schema's past begins is listed in every schema, and would fail each query without a start.
+WHERE since > '-infinity';
+
+-- It takes the tenant, so that it is called only for those that a query asks for.
+CREATE FUNCTION refuse_missed_for(span missed, window_start timestamptz, tenant text) RETURNS text
+LANGUAGE plpgsql STABLE PARALLEL SAFE COST 1000 AS $$
+BEGIN
+    RAISE EXCEPTION 'the totals of % in the % s window at % cannot be trusted: the table missed lists % to % as %',
+        tenant, span.window_s, window_start, span.since, span.until, span.reason
+    USING HINT = 'Limit tenant, or window_s and window_start, in WHERE to others, or read what there is from known_totals.';
+END $$;
+
+-- A sum that leaves a window out is as wrong as one with bad rows, so a query that reaches a missed window fails.
+-- The refusal stands for each column too, or a condition on a tenant would drop the row before it is raised. No two
+-- columns are the same expression, or the planner would find that conditions on both cannot hold.
+CREATE OR REPLACE VIEW adjusted_totals AS
+SELECT window_s, window_start, tenant, meter, aggregate, dimensions, count, sum, without_value,
+    CASE
+        WHEN value IS NOT NULL OR aggregate NOT IN ('latest', 'distinct') OR count = without_value THEN value
+        WHEN window_start < (SELECT sealed_before FROM sizes WHERE window_s = known.window_s)
+            OR (SELECT sealed FROM windows WHERE window_s = known.window_s AND window_start = known.window_start)
+        THEN refuse_unmerged(tenant, meter, window_start)
+    END AS value
+FROM known_totals AS known
+UNION ALL
+SELECT window_s, window_start, refusal || 'tenant', refusal || 'meter', refusal || 'aggregate', refusal::jsonb,
+    refusal::bigint, refusal::numeric, -refusal::bigint, -refusal::numeric
+FROM missed_windows AS listed
 CROSS JOIN LATERAL (
     SELECT CASE
-        WHEN reason <> 'expired' OR NOT EXISTS (
-            SELECT FROM windows WHERE window_s = missed.window_s AND window_start = starts.window_start AND sealed)
-        THEN refuse_missed(missed, window_start)
+        WHEN NOT expired OR NOT EXISTS (
+            SELECT FROM windows WHERE window_s = listed.window_s AND window_start = listed.window_start AND sealed)
+        THEN refuse_missed(span, window_start)
     END AS refusal
 ) AS verdict
--- What had expired before the schema's past begins is listed in every schema, and would fail each query without a start.
-WHERE since > '-infinity' AND refusal IS NOT NULL
+WHERE NOT by_name AND refusal IS NOT NULL
+UNION ALL
+SELECT window_s, window_start, tenant, refusal || 'meter', refusal || 'aggregate', refusal::jsonb,
+    refusal::bigint, refusal::numeric, -refusal::bigint, -refusal::numeric
+FROM missed_windows
+CROSS JOIN jsonb_array_elements_text(tenants) AS tenant
+CROSS JOIN LATERAL (SELECT refuse_missed_for(span, window_start, tenant) AS refusal) AS verdict
+WHERE by_name AND refusal IS NOT NULL
 UNION ALL
 SELECT window_s, refusal::timestamptz, refusal || 'tenant', refusal || 'meter', refusal || 'aggregate', refusal::jsonb,
     refusal::bigint, refusal::numeric, -refusal::bigint, -refusal::numeric

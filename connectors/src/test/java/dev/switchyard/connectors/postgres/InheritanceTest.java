@@ -39,10 +39,10 @@ class InheritanceTest {
     @Test
     void onlyArchivesBringEventsBackAndOnlyAsFarAsTheyHadCome() {
         History first = new History(List.of(era(100, Long.MIN_VALUE)), 0, Map.of(), 0, 1);
-        Era archived = first.relivedFrom(80, 100).newest();
+        Era archived = first.relivedFrom(80, 130).newest();
         Era own = era(300, Long.MIN_VALUE);
 
-        assertThat(of(archived, own).archivedThrough(1)).isEqualTo(Instant.ofEpochSecond(100));
+        assertThat(of(archived, own).archivedThrough(1)).isEqualTo(Instant.ofEpochSecond(130));
         assertThat(of(first.newest(), own).archivedThrough(1)).as("from a file").isNull();
         assertThat(of(archived, era(200, Long.MIN_VALUE), own).archivedThrough(1))
                 .as("and then from a file")

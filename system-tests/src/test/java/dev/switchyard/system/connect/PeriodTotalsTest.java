@@ -11,6 +11,7 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.time.Instant;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -54,6 +55,50 @@ class PeriodTotalsTest {
         assertThat(copy.invoice(start, 4)).contains("not sealed, or not wholly copied");
         copy.sink().exits(0);
         assertThat(copy.invoice(start, 4)).isEqualTo("calls 7");
+    }
+
+    @Test
+    void theViewShowsNoPartOfWhatASinkIsCatchingUpWith() throws IOException {
+        Copy copy = copy("behind");
+        for (String pass : List.of("the first pass", "one after a pause")) {
+            Instant start = sealed(copy, "calls", 7);
+            copy.send("calls", start, 100);
+            copy.awaitSealedBefore(start.plusSeconds(8));
+            AtomicBoolean begun = new AtomicBoolean();
+            Set<String> answers = ConcurrentHashMap.newKeySet();
+
+            copy.sinkInSteps(CHILDREN, postgres.url(), path -> {
+                begun.compareAndSet(false, path.equals("/v1/changes"));
+                if (begun.get()) {
+                    answers.add(copy.inView(4, start, 4));
+                }
+            });
+
+            assertThat(answers)
+                    .as(pass)
+                    .isNotEmpty()
+                    .allMatch(each -> each.equals("calls 107") || each.contains("as uncopied"));
+            assertThat(copy.inView(4, start, 4)).isEqualTo("calls 107");
+        }
+    }
+
+    @Test
+    void aNamedTenantsFlawFailsOnlyTheQueriesOfTheViewThatTakeItIn() throws IOException {
+        Copy copy = copy("spared");
+        Instant start = sealed(copy, "calls", 7);
+        copy.sink().exits(0);
+        postgres.sql("INSERT INTO spared.missed VALUES (4, '%s', '%s', 'uncorrected', '[\"without rows\"]')"
+                .formatted(start, start.plusSeconds(4)));
+
+        assertThat(copy.inView(4, start, 4)).isEqualTo("calls 7");
+        for (String condition : List.of("true", "tenant = 'without rows' AND meter = 'calls'", "tenant <> 'spared'")) {
+            assertThatThrownBy(() -> postgres.sql(
+                            "SELECT count(*) FROM spared.adjusted_totals WHERE window_s = 4 AND " + condition))
+                    .hasMessageContaining("as uncorrected");
+        }
+        postgres.sql(
+                "UPDATE spared.missed SET tenants = tenants || to_jsonb(%s)".formatted(Partitioner.bucket("spared")));
+        assertThat(copy.inView(4, start, 4)).contains("as uncorrected");
     }
 
     @Test

@@ -22,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -88,8 +89,11 @@ class PostgresRuleTest {
             try (TestCluster fresh = TestCluster.awaitingRestore(Copy.SETTINGS).start()) {
                 copy = new Copy(fresh, postgres, "acme").withMeters();
                 fresh.restoreAndConfirm(backup);
+                List<String> before = storedRows("");
                 copy.sinkInSteps(CHILDREN, pooler, path -> ask());
                 assertThat(copy.aside("count", "adjustments")).containsExactly("2 1", "4 1");
+                assertThat(Stream.concat(storedRows("").stream(), storedRows("superseded_").stream()))
+                        .containsAll(before);
             }
         } finally {
             reader.shutdownNow();
@@ -99,6 +103,14 @@ class PostgresRuleTest {
                 .filteredOn(answer -> !answer.text.matches(NAMED) && !answer.text.matches(OUTAGE))
                 .hasSizeGreaterThan(2 * PERIODS.size())
                 .isSubsetOf(exported);
+    }
+
+    private List<String> storedRows(String prefix) {
+        return copy.postgres().sql("""
+                SELECT concat_ws(' ', window_s, window_start, tenant, meter, count, sum, value) FROM acme.%1$stotals
+                UNION ALL SELECT concat_ws(' ', position, count, sum, value) FROM acme.%1$sadjustments
+                UNION ALL SELECT concat_ws(' ', window_s, window_start, tenant, meter, trim_scale(value)) FROM acme.%1$slevels
+                UNION ALL SELECT concat_ws(' ', window_s, window_start, tenant, meter, member) FROM acme.%1$smembers""".formatted(prefix));
     }
 
     private void begin(Copy first) throws IOException {

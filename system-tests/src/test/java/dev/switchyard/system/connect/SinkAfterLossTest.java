@@ -200,6 +200,16 @@ class SinkAfterLossTest {
                             postgres.sql(
                                     "SELECT sum FROM acme.superseded_totals UNION ALL SELECT sum FROM acme.superseded_adjustments"))
                     .containsExactlyInAnyOrder("50", "50", "1000", "1000");
+
+            copy.send("calls", cut, 1000);
+            copy.send("calls", archived.plusSeconds(4), 51);
+            copy.sink().exits(0);
+
+            assertThat(copy.invoice(cut, 4)).as("resent as a backfill").isEqualTo("calls 1000");
+            assertThat(copy.aside("sum", "totals")).isEmpty();
+            assertThat(copy.aside("sum", "adjustments"))
+                    .as("not the same event")
+                    .containsExactly("2 50", "4 50");
         }
     }
 
