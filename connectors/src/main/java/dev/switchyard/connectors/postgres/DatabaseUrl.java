@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Properties;
 import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -59,7 +60,7 @@ public final class DatabaseUrl {
         }
     }
 
-    /** Whether a password would go to a server that nothing has checked, because nobody chose otherwise. */
+    /** Whether it would log in to a server that nothing has checked, because nobody chose otherwise. */
     boolean trustsAnyServerByDefault() {
         return !settings.properties().containsKey("sslmode")
                 && !settings.properties().containsKey("ssl")
@@ -72,15 +73,23 @@ public final class DatabaseUrl {
             settings = asked.forDriver(); // A converted key does not outlast the cleaning of the temporary folder.
         }
         System.setProperty("org.postgresql.pgpassfile", settings.passwordFile());
+        Properties properties = new Properties();
+        properties.putAll(settings.properties());
+        // The other ways to log in prove that the sink has the password, and do not hand it over.
+        boolean withheld = trustsAnyServerByDefault() && properties.putIfAbsent("requireAuth", "!password") == null;
         StringJoiner said = new StringJoiner("\n");
         SQLException last = null;
         for (String url : jdbcUrls) {
             try {
-                return Objects.requireNonNull(new Driver().connect(url, settings.properties()));
+                return Objects.requireNonNull(new Driver().connect(url, properties));
             } catch (SQLException e) {
                 said.add(e.getMessage());
                 last = e;
             }
+        }
+        if (withheld) {
+            said.add(
+                    "A server that asks for the password itself gets it only once you set sslmode, best to verify-full.");
         }
         if (settings.advice() != null) {
             said.add(settings.advice());

@@ -62,8 +62,7 @@ public final class PostgresCommand implements Callable<Integer> {
     public Integer call() throws InterruptedException {
         DatabaseUrl url = new DatabaseUrl(database, System.getenv());
         if (url.trustsAnyServerByDefault()) {
-            out.note(
-                    "WARNING: the sink gives its password to whatever server answers, as psql does. Set sslmode=verify-full.");
+            out.note("WARNING: the sink trusts whatever server answers, as psql does. Set sslmode=verify-full.");
         }
         Selection chosen = windows.isEmpty() ? null : Selection.typed(String.join(",", windows));
         PostgresSink.Summary summary = new PostgresSink(cluster.api(), url, schema, chosen).run(!once, interval);

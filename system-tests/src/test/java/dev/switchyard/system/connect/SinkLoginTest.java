@@ -17,6 +17,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +130,18 @@ class SinkLoginTest {
         } else {
             assertThatThrownBy(() -> logIn(target, environment)).isInstanceOfAny(SQLException.class, Failure.class);
         }
+    }
+
+    /** The sink does not know this spelling of the loopback address, so it stands for another machine. */
+    @Test
+    void anUncheckedServerElsewhereGetsThePasswordItselfOnlyByChoice() throws Exception {
+        Map<String, String> environment = prepare(null, null);
+        String elsewhere = ":sample@[::ffff:127.0.0.1]:" + postgres.port() + "/postgres";
+
+        assertThatThrownBy(() -> logIn("plain" + elsewhere, environment)).hasMessageContaining("once you set sslmode");
+        logIn("plain" + elsewhere + "?sslmode=prefer", environment);
+        logIn("app" + elsewhere, environment);
+        logIn("legacy" + elsewhere, environment);
     }
 
     private Map<String, String> prepare(String copies, String variables) throws IOException {
