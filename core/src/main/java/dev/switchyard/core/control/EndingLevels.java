@@ -37,7 +37,7 @@ public final class EndingLevels {
         config.builds().forEach((version, build) -> {
             String meters = build.jarSha256() == null ? build.settings().get(MeterDefinitions.SETTING) : null;
             Stream.ofNullable(meters)
-                    .flatMap(MeterSlips::ofLevels)
+                    .flatMap(MeterSlips::all)
                     .forEach(slip -> warnings.add("Patch " + version + ": " + slip + "."));
         });
         Ramp ramp = config.ramp();

@@ -26,34 +26,27 @@ public final class MeterSlips {
 
     /** Null if there is none, or if the job will refuse the list anyway. */
     public static @Nullable String first(String json) {
+        return all(json).findFirst().orElse(null);
+    }
+
+    /** Of a list that runs already, these are what a new build would be refused for. */
+    public static Stream<String> all(String json) {
         JsonNode list;
         try {
             list = MeterDefinitions.tree(json);
         } catch (IllegalArgumentException e) {
-            return null;
-        }
-        Map<String, String> aggregates = new HashMap<>();
-        for (int i = 0; i < list.size(); i++) {
-            JsonNode definition = list.path(i);
-            Optional<String> slip = misspelling(definition)
-                    .or(() -> secondAggregate(definition, aggregates))
-                    .or(() -> unsaidOtherwise(definition));
-            if (slip.isPresent()) {
-                return "meter definition " + (i + 1) + ": " + slip.get();
-            }
-        }
-        return null;
-    }
-
-    /** Those levels of a list that runs already which a new build would be refused for. */
-    public static Stream<String> ofLevels(String json) {
-        try {
-            return MeterDefinitions.tree(json)
-                    .valueStream()
-                    .flatMap(definition -> unsaidOtherwise(definition).stream());
-        } catch (IllegalArgumentException e) {
             return Stream.empty();
         }
+        Map<String, String> aggregates = new HashMap<>();
+        Stream.Builder<String> slips = Stream.builder();
+        for (int i = 0; i < list.size(); i++) {
+            JsonNode definition = list.path(i);
+            String place = "meter definition " + (i + 1) + ": ";
+            Stream.of(misspelling(definition), secondAggregate(definition, aggregates), unsaidOtherwise(definition))
+                    .flatMap(Optional::stream)
+                    .forEach(slip -> slips.add(place + slip));
+        }
+        return slips.build();
     }
 
     private static Optional<String> unsaidOtherwise(JsonNode definition) {

@@ -7,11 +7,9 @@ import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.FirstJob;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeployedSlipTest {
     @Test
-    @ExpectedToFail(value = "only new builds are checked for slips", withExceptions = AssertionError.class)
     void statusNamesAMeterThatAnEarlierReleaseTookAndThatBillsNothing() {
         String meters = "[{'name':'m','type':'t','value':'$.tokens'}]".replace('\'', '"');
         FirstJob job = FirstJob.of(null, Map.of("meters", meters));
