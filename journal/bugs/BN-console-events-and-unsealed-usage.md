@@ -8,6 +8,6 @@
 
 **Fix.** The list shows all of an event's data, has a next page, takes the page's times, and tries a pasted name without its spaces. Usage says when it is unsealed, lacks corrections or has ambiguous keys. The windows and their chart say that they lack levels and backfills.
 
-**Still open.** "This month" is refused where it takes over 50,000 windows. A thousandfold difference reads "by up to 99.9%", which is of the larger side. Amounts of 38 digits are clipped at 390 px.
+"This month" was refused where it took over 50,000 windows, and now comes in parts. A thousandfold difference read "by up to 99.9%", which was of the larger side, so the reason now has both sums. An amount that is wider than a phone wraps, where it was clipped.
 
-**Test.** Two cases in `system-tests/js/console-ramps.js`, in Chromium.
+**Test.** Five cases in `system-tests/js/console-ramps.js`, in Chromium.

@@ -68,6 +68,7 @@ test("the difference that ends a ramp is shown under each version's name", () =>
   const versions = await versionsOnceItHas("egress", time);
   assert.deepEqual(versions.map(({ version, sums }) => [version, Object.keys(sums)]), [["v2", ["egress", "storage"]]]);
   await sees("#ramp", "Rolled back");
+  await sees("#ramp", "by half or more (tenant culprit, meter egress: 7000 against 7)");
   await sleep(3000);
   await sees("#differences", "culprit");
   await sees("#differences", "v2 against v1");
@@ -106,6 +107,19 @@ test("a tenant's day and month are added up, and its windows are charted", async
   await charted("usage-chart", /: 4242$/);
   await page.getByLabel("Tenant").fill("another");
   assert.ok(await page.locator("#periods").isHidden(), "one tenant's usage stands under another's name");
+});
+
+test("a month of too many windows for one call is shown in parts", async () => {
+  const tooLong = ({ pathname, searchParams }) => pathname === "/v1/usage" && searchParams.get("period")?.length === 7;
+  await page.route(tooLong, (route) => route.fulfill({ status: 400, json: { detail: "one call reads at most 50000" } }));
+  await withStatus((status) => {
+    status.settings.windows_s = [2];
+    status.log_time = `${status.log_time.slice(0, 8)}${String(Math.max(3, status.log_time.slice(8, 10))).padStart(2, "0")}T23:59:58Z`;
+  }, async () => {
+    await sees("#summary", "23:59:58");
+    await lookUp("twice");
+    await page.locator("#period-totals", { hasText: /This month, from.*4,242/ }).waitFor();
+  });
 });
 
 test("a period from a lost cluster's backup says what it may lack", () =>
@@ -179,6 +193,15 @@ test("a phone breaks no amount or time, and cuts no window's version", async (t)
   });
 });
 
+test("a phone shows all of an amount that is wider than it is", async (t) => {
+  t.after(() => page.setViewportSize({ width: 1280, height: 720 }));
+  await page.setViewportSize({ width: 390, height: 800 });
+  await send(["vast"], "calls", `${"9".repeat(38)}.${"1".repeat(38)}`);
+  await lookUp("vast");
+  await sees("#usage", "99,999,999");
+  assert.equal(await page.locator("#usage").evaluate((part) => part.scrollWidth - part.clientWidth), 0);
+});
+
 test("a new ramp shows no result of an earlier one, nor of empty windows", async () => {
   await command({ command: "deploy", version: "v3" });
   await startRamp("v3", { steps: [1, 100] });
@@ -193,6 +216,22 @@ test("a new ramp shows no result of an earlier one, nor of empty windows", async
     await sees("#differences", `${version} has not been compared with v1 in this ramp`);
     await command({ command: "rollback" });
   }
+});
+
+test("nor does one that began over a page of the trail ago", async (t) => {
+  t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await command({ command: "ramp_set", version: "v3", percent: 1, by: "buckets" });
+  const { entries } = await call("/v1/trail");
+  const last = entries.at(-1);
+  const later = Array.from({ length: 450 }, (_, i) => ({ ...last, revision: last.revision + 1 + i, action: "note", detail: `note ${i}.` }));
+  await page.route("**/v1/trail*", (route) => {
+    const query = new URL(route.request().url()).searchParams;
+    const before = [...entries, ...later].filter(({ revision }) => revision < (query.get("before") ?? Infinity));
+    return route.fulfill({ json: { entries: before.slice(-query.get("limit")) } });
+  });
+  await sees("#trail", "note 449.");
+  for (let i = 0; i < 3; i++) await page.waitForResponse("**/v1/comparisons*");
+  assert.match(await textOf("#differences"), /v3 has not been compared with v1 in this ramp/);
 });
 
 test("a double click on Pause pauses", async () => {

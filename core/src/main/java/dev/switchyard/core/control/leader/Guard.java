@@ -12,6 +12,7 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.GroupId;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -102,18 +103,31 @@ final class Guard {
                 .map(compared -> describe(compared, ramp.candidate(), ramp.from()));
     }
 
+    /** The candidate's sum comes first. */
+    private static String amounts(Comparison.Difference row, boolean inShadow) {
+        BigDecimal candidates = inShadow ? row.otherSum() : row.ownerSum();
+        BigDecimal bases = inShadow ? row.ownerSum() : row.otherSum();
+        return candidates.compareTo(bases) == 0
+                ? ""
+                : ": " + candidates.toPlainString() + " against " + bases.toPlainString();
+    }
+
     static String describe(Comparison compared, String candidate, String base) {
-        return "%s's totals differ from %s's in %d of %d rows of %s, by up to %s%s; see: switchyard diff"
+        return "%s's totals differ from %s's in %d of %d rows of %s, by %s%s; see: switchyard diff"
                 .formatted(
                         candidate,
                         base,
                         compared.forbidden(),
                         compared.rows(),
                         compared.window(),
-                        Words.percent(100 * compared.largestShare()),
+                        // It can be a share of the larger side, and then a thousandfold difference is 99.9%.
+                        compared.largestShare() < 0.5
+                                ? "up to " + Words.percent(100 * compared.largestShare())
+                                : "half or more",
                         compared.largest().stream()
                                 .findFirst()
-                                .map(row -> " (tenant " + row.tenant() + ", meter " + row.meter() + ")")
+                                .map(row -> " (tenant " + row.tenant() + ", meter " + row.meter()
+                                        + amounts(row, compared.version().equals(candidate)) + ")")
                                 .orElse(""));
     }
 

@@ -19,6 +19,7 @@ const page = document.querySelector("main");
 let status;
 let ledgerAlert;
 let trailLimit = TRAIL_PAGE;
+let knownTrail = [];
 const inFlight = new Set();
 
 /** Each part has at most one read in flight, so a part that hangs neither piles up nor holds the others back. */
@@ -88,10 +89,24 @@ async function readTrailAndDifferences() {
     showTrail(entries);
     byId("older").hidden = entries.length < limit || limit === MOST_TRAIL;
     const { comparisons } = asked.ramp ? await get(`v1/comparisons?version=${encodeURIComponent(asked.ramp.candidate)}`) : {};
-    showDifferences(asked, comparisons, entries);
+    showDifferences(asked, comparisons, await trailSince(comparisons, entries));
   } catch (error) {
     for (const id of ["trail", "differences"]) show(id, note(error.message));
   }
+}
+
+/** The trail tells which comparisons are of this ramp and build, so it must reach back past the oldest of them. */
+async function trailSince(comparisons = [], newest) {
+  if (newest.length < TRAIL_PAGE) return newest;
+  const sinceMs = Math.min(...comparisons.map(({ window }) => window.start_s * 1000));
+  const joint = knownTrail.findIndex(({ revision }) => revision === newest[0].revision);
+  let trail = [...knownTrail.slice(0, Math.max(0, joint)), ...newest];
+  while (Date.parse(trail[0].time) >= sinceMs) {
+    const { entries } = await get(`v1/trail?limit=${TRAIL_PAGE}&before=${trail[0].revision}`);
+    if (!(entries[0]?.revision < trail[0].revision)) break;
+    trail = [...entries, ...trail];
+  }
+  return (knownTrail = trail);
 }
 
 function refresh() {

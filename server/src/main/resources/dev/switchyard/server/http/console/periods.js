@@ -8,6 +8,8 @@ import { meterOf, readableWindows, valueOf } from "./records.js";
 const EVERY_MS = 15_000;
 /** A month of hours. */
 const CHART_WINDOWS = 744;
+/** One call reads 50,000 windows. This leaves room for the smaller ones at the period's end. */
+const MOST_WINDOWS = 45_000;
 
 let last = null;
 
@@ -20,17 +22,33 @@ export async function showPeriods(status, tenant) {
   const sizeS = Number(byId("size").value);
   if (last?.tenant === tenant && last.sizeS === sizeS && performance.now() - last.atMs < EVERY_MS) return;
   const asked = (last = { tenant, sizeS, atMs: performance.now() });
-  const soFar = (period) => get(`v1/usage?${new URLSearchParams({ tenant, period, so_far: true })}`).catch((error) => ({ error }));
+  const soFar = (span) => get(`v1/usage?${new URLSearchParams({ tenant, ...span, so_far: true })}`).catch((error) => ({ error }));
   const [day, month, windows] = await Promise.all([
-    soFar(status.log_time.slice(0, 10)),
-    soFar(status.log_time.slice(0, 7)),
+    readPeriod("Today", status.log_time.slice(0, 10), status, soFar),
+    readPeriod("This month", status.log_time.slice(0, 7), status, soFar),
     readableWindows(status, tenant, sizeS, CHART_WINDOWS).catch(() => []),
   ]);
   if (asked !== last) return;
   byId("periods").hidden = false;
-  show("period-totals", periodParts("Today", day), periodParts("This month", month));
+  show("period-totals", day, month);
   byId("usage-meter").onchange = () => drawUsage(status, windows, sizeS);
   drawUsage(status, windows, sizeS);
+}
+
+/** Where even the largest windows are too many for one call, it comes in parts. Distinct counts of those cannot be added up. */
+async function readPeriod(name, period, { settings, log_time: now }, soFar) {
+  const partMs = MOST_WINDOWS * Math.max(...settings.windows_s) * 1000;
+  const starts = [];
+  for (let fromMs = Date.parse(period); fromMs <= Date.parse(now); fromMs += partMs) starts.push(fromMs);
+  if (starts.length === 1) return periodParts(name, await soFar({ period }));
+  const parts = [];
+  for (const fromMs of starts) {
+    const [from, to] = [fromMs, fromMs + partMs].map((ms) => new Date(ms).toISOString());
+    const usage = await soFar({ from, to });
+    const saysNothing = usage.sealed && usage.status !== "incomplete" && !usage.adjusted_totals?.length;
+    if (!saysNothing) parts.push(...periodParts(`${name}, from ${moment(from)}`, usage));
+  }
+  return parts;
 }
 
 function periodParts(name, { error, status, sealed, through, adjusted_totals: totals, levels_in_doubt: doubt, lacks_corrections_after: lacking, ambiguous_keys: keys }) {
