@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** None in the project. The chart was rendered with each value, and not installed.
+**Test.** `ChartTest` renders the chart with each value. No test installs it with an archive.

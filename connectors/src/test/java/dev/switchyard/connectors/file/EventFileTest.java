@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class EventFileTest {
     private static final Path NEVER_OPENED = Path.of("never-opened");
@@ -160,6 +161,15 @@ class EventFileTest {
                     .map(piece -> piece.problem() == null)
                     .containsExactly(true, false, true);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "up to the pause, these are the bytes of a pipe's only event",
+            withExceptions = AssertionError.class)
+    void aNestedFirstLineIsNotSentInAPause() throws IOException {
+        assertThat(read(new CountingStream(trickle((EVENT + "\n}\n").getBytes(UTF_8)))))
+                .doesNotContain("1 " + EVENT);
     }
 
     @Test

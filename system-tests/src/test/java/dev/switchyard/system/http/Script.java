@@ -14,12 +14,12 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Runs the Node.js clients in {@code system-tests/js}. A test is skipped if what it needs is not installed. */
-final class Script {
+public final class Script {
     private static final Path FOLDER = Path.of("js");
 
     private Script() {}
 
-    static Path program(String name) {
+    public static Path program(String name) {
         Optional<Path> found = Stream.of(System.getenv("PATH").split(File.pathSeparator, -1))
                 .map(folder -> Path.of(folder, name))
                 .filter(Files::isExecutable)
