@@ -1,13 +1,15 @@
-# Open: a node that is cut off honours a revoked token
+# A node that was cut off honoured a revoked token
 
 **Found by** a reviewer of the known limits, a model.
 
-**How it showed.** A node that missed a revocation answers the token with 200 until it is back, though it knows that it is out of touch.
+**How it showed.** A node that missed a revocation answered the token with 200 until it was back, though it knew that it was out of touch.
 
-**Cause.** `RouteTable.authorize` and `Ingest` ask `TokenDoubt` only about tokens that the node does not know.
+**Cause.** It doubted only tokens that it did not know.
 
-**Fix.** None yet, and none was tried. The lead is to refuse all tokens once the node's copy is old. That would also lock operators out during an outage.
+**Fix.** `TokenCheck` trusts the node's copy for 30 s after its last tick, and not at all after a start. Every token then gets 503, on both ports, so clients go to another node.
 
-**Cost.** None.
+**Cost.** While control has had no leader for 30 s, no events are taken and no sealed windows are read, even if their own groups are up.
 
-**Test.** `CutOffTokenTest`, which is expected to fail.
+**What is left.** `/v1/status` and `/metrics` still take any token that the node knows. Operators need them in an outage, and a node alone cannot tell an outage from being cut off, nor their token from a revoked one. They change nothing, but can name tenants.
+
+**Test.** `TokenCheckTest` and `CutOffTokenTest`.

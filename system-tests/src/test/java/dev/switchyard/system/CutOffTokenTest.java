@@ -8,7 +8,6 @@ import java.net.http.HttpResponse;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 class CutOffTokenTest {
@@ -16,36 +15,40 @@ class CutOffTokenTest {
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     @Test
-    @ExpectedToFail(value = "a node trusts its copy of the tokens, however old", withExceptions = AssertionError.class)
-    void aNodeThatIsCutOffStopsHonouringARevokedToken() throws Exception {
-        int status = SetUp.resultOf(() -> {
-            try (TestCluster cluster = TestCluster.small().start()) {
-                String token = cluster.done("token", "create", "leaver", "--role", "operate")
-                        .get("token")
-                        .asText();
-                TestCluster.await("the node knows the token", () -> scrapeFirstNode(cluster, token) == 200);
-                List<String> nodes = cluster.local().names();
-                cluster.local().kill(nodes.get(0));
-                TestCluster.await(
-                        "it is revoked",
-                        () -> cluster.run("token", "revoke", "leaver").exitCode() == 0);
-                cluster.local().killAll();
+    void aNodeThatIsCutOffGivesARevokedTokenNoUsageAndStillShowsOperatorsItsState() throws Exception {
+        try (TestCluster cluster = TestCluster.small().start()) {
+            String token = cluster.done("token", "create", "leaver", "--role", "operate")
+                    .get("token")
+                    .asText();
+            String late = "/v1/late-events?after=wrong";
+            TestCluster.await("the node knows the token", () -> askFirstNode(cluster, late, token) == 400);
+            List<String> nodes = cluster.local().names();
+            cluster.local().kill(nodes.get(0));
+            TestCluster.await(
+                    "it is revoked",
+                    () -> cluster.run("token", "revoke", "leaver").exitCode() == 0);
+            cluster.local().killAll();
+            cluster.local().start(nodes.get(0));
+            TestCluster.await("the node is up", () -> askFirstNode(cluster, "/metrics", "unknown") == 503);
 
-                cluster.local().start(nodes.get(0));
+            // A token that is honoured gets as far as the check of the query.
+            assertThat(askFirstNode(cluster, late, token)).isEqualTo(503);
+            assertThat(askFirstNode(cluster, "/v1/usage", token)).isEqualTo(503);
+            String operator = cluster.endpoints().token();
+            assertThat(askFirstNode(cluster, "/metrics", operator)).isEqualTo(200);
+            assertThat(askFirstNode(cluster, "/v1/status?partial=true", operator))
+                    .isEqualTo(200);
 
-                TestCluster.await(
-                        "the node is up, and knows that it is out of touch",
-                        () -> scrapeFirstNode(cluster, "unknown") == 503);
-                return scrapeFirstNode(cluster, token);
-            }
-        });
-        assertThat(status).isIn(401, 503);
+            cluster.local().up();
+            TestCluster.await("the node refuses the token", () -> askFirstNode(cluster, "/metrics", token) == 401);
+            assertThat(askFirstNode(cluster, late, operator)).isEqualTo(400);
+        }
     }
 
     /** The reply's status, or 0 for none. */
-    private static int scrapeFirstNode(TestCluster cluster, String token) {
+    private static int askFirstNode(TestCluster cluster, String path, String token) {
         HttpRequest request = HttpRequest.newBuilder(
-                        cluster.endpoints().urls().get(0).resolve("/metrics"))
+                        cluster.endpoints().urls().get(0).resolve(path))
                 .header("Authorization", "Bearer " + token)
                 .build();
         return HTTP.sendAsync(request, HttpResponse.BodyHandlers.discarding())

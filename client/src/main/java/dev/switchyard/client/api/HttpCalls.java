@@ -2,6 +2,7 @@ package dev.switchyard.client.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.Release;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
@@ -107,6 +108,7 @@ final class HttpCalls {
     private <T> T sendTo(URI url, Call call, BodyReader<T> reader) throws InterruptedException {
         HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(call.path()))
                 .timeout(call.large() ? call.timeout().plus(LARGE_REPLY_WAIT) : call.timeout())
+                .header("User-Agent", "switchyard/" + Release.THIS.number())
                 .header("Authorization", "Bearer " + endpoints.token());
         if (!call.method().equals("GET")) {
             request.header("Content-Type", call.contentType())

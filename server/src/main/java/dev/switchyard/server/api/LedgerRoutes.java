@@ -52,7 +52,7 @@ final class LedgerRoutes {
     List<Route> routes() {
         return List.of(
                 Route.get("/v1/changes", Access.READ, this::changes).withQuery("after", "limit", "wait"),
-                Route.get("/v1/comparisons", Access.READ_ALL, request -> turns.run(request, () -> comparisons(request)))
+                Route.get("/v1/comparisons", Access.READ_ALL, this::comparisons)
                         .withQuery("version", "meter", "tenant"),
                 Route.get(
                         "/v1/ledger",

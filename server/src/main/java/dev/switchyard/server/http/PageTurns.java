@@ -8,10 +8,21 @@ import java.util.function.Supplier;
 
 /** Lets a node make only a few pages of one list at a time, since each is fetched and spelled whole on the heap. */
 public final class PageTurns {
-    private final ReadLimiter turns = new ReadLimiter(
-            new ReadLimiter.Limits(3, 2, 1024, Duration.ofSeconds(15)),
-            reader -> new Problem(429, "this node has too many reads of this list waiting; ask again"),
-            ForkJoinPool.commonPool());
+    private static final int USUAL_TURNS = 3;
+
+    private final ReadLimiter turns;
+
+    public PageTurns() {
+        this(USUAL_TURNS);
+    }
+
+    /** One token may hold two thirds of them. */
+    PageTurns(int count) {
+        turns = new ReadLimiter(
+                new ReadLimiter.Limits(count, count * 2L / 3, 1024, Duration.ofSeconds(15)),
+                reader -> new Problem(429, "this node has too many reads of this path waiting; ask again"),
+                ForkJoinPool.commonPool());
+    }
 
     /** @param page fetches and spells it, and does not wait for news */
     public CompletableFuture<Response> run(Request request, Supplier<CompletableFuture<Response>> page) {

@@ -62,6 +62,10 @@ public record Route(
         return new Route(method, path, access, List.of(names), maxBodyBytes, bodies, handler);
     }
 
+    Route withHandler(Handler other) {
+        return new Route(method, path, access, query, maxBodyBytes, bodies, other);
+    }
+
     public Route withBody(int maxBytes, long maxInFlightBytes) {
         return withBody(maxBytes, BodyRoom.of(maxInFlightBytes));
     }

@@ -4,7 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.server.control.ClusterLink;
-import dev.switchyard.server.control.TokenDoubt;
+import dev.switchyard.server.control.TokenCheck;
+import dev.switchyard.server.runtime.Loop;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Finds a request's route and checks its token, before any of its body is kept. */
 public final class RouteTable {
@@ -22,11 +24,15 @@ public final class RouteTable {
     private static final String BEARER = "Bearer ";
     private static final int MAX_PARAMETERS = 64;
 
+    /** They change nothing, and an operator needs them most while control is away. */
+    private static final Set<String> FOR_OUTAGES = Set.of("/v1/status", "/metrics");
+
     private final List<Entry> entries;
     /** Nearly every request is for this one, so its URL is not parsed. */
     private final Entry events;
 
     private final ClusterLink link;
+    private final TokenCheck tokens;
 
     private record Entry(Route route, String[] segments) {}
 
@@ -34,7 +40,9 @@ public final class RouteTable {
 
     public RouteTable(List<Route> routes, ClusterLink link) {
         this.link = link;
+        tokens = new TokenCheck(link, Loop::nowMs);
         entries = routes.stream()
+                .map(ReadTurns::around)
                 .map(route -> new Entry(route, route.path().split("/", -1)))
                 .toList();
         events = find("POST", Route.EVENTS_PATH.split("/", -1));
@@ -52,6 +60,7 @@ public final class RouteTable {
         Entry entry = find(
                 head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name(), segments);
         Grant grant = authorize(entry.route(), head);
+        OlderConnectors.refuse(head, link);
         try {
             return new Match(entry.route(), grant, parameters(entry, segments, uri));
         } catch (IllegalArgumentException e) {
@@ -95,10 +104,12 @@ public final class RouteTable {
             throw unauthorized("send the header 'Authorization: Bearer TOKEN'");
         }
         Grant grant = link.authenticate(authorization.substring(BEARER.length()).strip());
+        String doubt = tokens.doubt(grant);
+        if (doubt != null && (grant == null || !FOR_OUTAGES.contains(route.path()))) {
+            throw new Problem(503, doubt);
+        }
         if (grant == null) {
-            throw TokenDoubt.isIn(link)
-                    ? new Problem(503, TokenDoubt.MESSAGE)
-                    : unauthorized("the token is unknown or revoked");
+            throw unauthorized("the token is unknown or revoked");
         }
         if (!access.allows(grant)) {
             throw new Problem(403, "the token '" + grant.name() + "' may not do this: it needs " + access.needs());

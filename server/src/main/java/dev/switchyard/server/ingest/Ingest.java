@@ -18,11 +18,12 @@ import dev.switchyard.routing.RoutingPolicy;
 import dev.switchyard.routing.RpcCarrier;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
-import dev.switchyard.server.control.TokenDoubt;
+import dev.switchyard.server.control.TokenCheck;
 import dev.switchyard.server.ingest.refused.Refusals;
 import dev.switchyard.server.overload.ClientTurns;
 import dev.switchyard.server.overload.PressureGauge;
 import dev.switchyard.server.overload.Turnstile;
+import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcException;
@@ -55,6 +56,7 @@ public final class Ingest implements AutoCloseable {
     private final ScheduledExecutorService loop = Loops.start("ingest");
     private final Settings settings;
     private final ClusterLink link;
+    private final TokenCheck tokens;
     private final LeaderScout scout;
     private final Submissions submissions;
     private final PartitionIngress local;
@@ -93,6 +95,7 @@ public final class Ingest implements AutoCloseable {
             PartitionIngress backfill,
             PartitionIngress lateBill) {
         this.link = link;
+        tokens = new TokenCheck(link, Loop::nowMs);
         settings = config.charter().settings();
         scout = new LeaderScout(config, link, replicas);
         this.refusals = refusals;
@@ -165,8 +168,9 @@ public final class Ingest implements AutoCloseable {
     /** Whether a token may use the client port. */
     public boolean admits(String token) {
         Grant grant = link.authenticate(token);
-        if (grant == null && TokenDoubt.isIn(link)) {
-            throw new RpcException(RpcException.Kind.UNREACHABLE, TokenDoubt.MESSAGE);
+        String doubt = tokens.doubt(grant);
+        if (doubt != null) {
+            throw new RpcException(RpcException.Kind.UNREACHABLE, doubt);
         }
         return grant != null && grant.allows(Grant.Role.INGEST);
     }

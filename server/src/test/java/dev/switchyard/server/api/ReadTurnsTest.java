@@ -7,10 +7,14 @@ import dev.switchyard.core.control.Grant;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.server.api.reads.AdjustmentsRoute;
+import dev.switchyard.server.control.ControlClient;
+import dev.switchyard.server.http.Access;
 import dev.switchyard.server.http.HttpLimits;
+import dev.switchyard.server.http.ReadTurns;
 import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
+import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.transport.GroupCaller;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
@@ -18,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -36,7 +41,13 @@ class ReadTurnsTest {
     private final CompletableFuture<Bytes> adjustments = new CompletableFuture<>();
 
     @ParameterizedTest
-    @CsvSource({"/v1/usage, adjustmentsOf", "/v1/changes, changes", "/v1/comparisons, summary"})
+    @CsvSource({
+        "/v1/usage, adjustmentsOf",
+        "/v1/changes, changes",
+        "/v1/comparisons, summary",
+        "/v1/ledger, summary",
+        "/v1/trail, trail"
+    })
     void aReadFetchesOnlyInItsTurn(String path, String fetch) {
         node.answers.put(fetch, call -> {
             fetches.incrementAndGet();
@@ -46,6 +57,34 @@ class ReadTurnsTest {
         burst(route(path), Map.of("tenant", "t", "period", "2026-12", "limit", "10000"));
 
         assertThat(fetches).hasValue(2);
+    }
+
+    @Test
+    void noRouteOfTheTableLetsEveryReaderFetch() {
+        Map<String, String> query = Map.of(
+                "tenant", "t", "period", "2026-12", "limit", "10000", "size", "1m", "start", "2027-01-04T10:00:00Z");
+        List<String> paths = node.api.routes().stream()
+                .filter(route -> route.method().equals("GET") && route.access() != Access.PUBLIC)
+                .map(Route::path)
+                .toList();
+        for (String path : paths) {
+            try (FakeNode silent = new FakeNode(HttpLimits.defaults())) {
+                Map<String, Integer> asked = new ConcurrentHashMap<>();
+                Stream.of(LedgerClient.class, ControlClient.class)
+                        .flatMap(type -> Stream.of(type.getMethods()))
+                        // These two answer with a few words, and can wait long for one tenant.
+                        .filter(method ->
+                                !List.of("invoiceStanding", "hasBackfillsOf").contains(method.getName()))
+                        .forEach(method -> silent.answers.put(method.getName(), call -> {
+                            asked.merge(method.getName(), 1, Integer::sum);
+                            return new CompletableFuture<>();
+                        }));
+
+                burst(route(silent, path), query);
+
+                assertThat(asked.values()).as(path).isNotEmpty().allMatch(calls -> calls < READERS / 2);
+            }
+        }
     }
 
     @Test
@@ -83,8 +122,13 @@ class ReadTurnsTest {
     }
 
     private Route route(String path) {
+        return route(node, path);
+    }
+
+    private static Route route(FakeNode node, String path) {
         return node.api.routes().stream()
                 .filter(route -> route.path().equals(path))
+                .map(ReadTurns::around)
                 .findAny()
                 .orElseThrow();
     }

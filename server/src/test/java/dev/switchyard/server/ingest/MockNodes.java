@@ -245,6 +245,7 @@ final class MockNodes implements AutoCloseable {
                                 .toList();
                     case "timeline" -> timeline;
                     case "placement" -> groups().collect(Collectors.toMap(group -> group, group -> names()));
+                    case "onChange" -> null;
                     case "isInTouch" -> inTouch;
                     case "authenticate" -> grant((String) arguments[0]);
                     default -> throw new UnsupportedOperationException(method.getName());

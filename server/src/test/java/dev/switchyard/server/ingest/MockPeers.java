@@ -83,6 +83,7 @@ final class MockPeers implements AutoCloseable {
                 new Class<?>[] {ClusterLink.class},
                 (proxy, method, arguments) -> switch (method.getName()) {
                     case "members" -> members;
+                    case "onChange" -> null;
                     case "timeline" -> Timeline.EMPTY.withTick(MockNodes.LOG_TIME_S);
                     default -> throw new UnsupportedOperationException(method.getName());
                 });
