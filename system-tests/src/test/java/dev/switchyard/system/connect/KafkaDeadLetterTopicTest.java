@@ -4,16 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.cli.Switchyard;
 import dev.switchyard.protocol.Settings;
+import dev.switchyard.system.SetUp;
 import dev.switchyard.system.TestCluster;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 class KafkaDeadLetterTopicTest {
@@ -26,19 +32,51 @@ class KafkaDeadLetterTopicTest {
     @TempDir
     static Path data;
 
+    /** The offset goes back to where a kill just after the letter would have left it. */
+    @Test
+    @ExpectedToFail(value = "a letter and its offset are not one transaction", withExceptions = AssertionError.class)
+    void aRecordThatIsReadAgainGetsOneLetter(@TempDir Path own) throws Exception {
+        int letters = SetUp.resultOf(() -> {
+            Broker broker = Broker.start(CHILDREN, own);
+            try (Admin admin = broker.admin();
+                    var producer = broker.producer(Map.of())) {
+                broker.createTopic("usage", 1, Map.of());
+                producer.send(new ProducerRecord<>("usage", new byte[] {'?'})).get();
+                for (int run = 0; run < 2; run++) {
+                    admin.alterConsumerGroupOffsets(
+                                    "usage", Map.of(new TopicPartition("usage", 0), new OffsetAndMetadata(0)))
+                            .all()
+                            .get();
+                    Process source = read(broker);
+                    TestCluster.await("the record is settled", () -> broker.settled("usage") == 1);
+                    source.destroy();
+                    source.waitFor();
+                    TestCluster.await("the source has left", () -> broker.readers("usage") == 0);
+                }
+                return broker.read("usage.dead-letters").size();
+            }
+        });
+
+        assertThat(letters).isOne();
+    }
+
+    private static Process read(Broker broker) throws IOException {
+        return CHILDREN.java(
+                Switchyard.class.getName(),
+                "source",
+                "kafka",
+                "--dir=" + CLUSTER.dir(),
+                "--brokers=" + broker.address(),
+                "--topic=usage",
+                "--group=usage");
+    }
+
     @Test
     void itIsNotCompactedWhateverTheBrokersDefault() throws Exception {
         Broker broker = Broker.start(CHILDREN, data, "log.cleanup.policy=compact,delete");
         try (Admin admin = broker.admin()) {
             broker.createTopic("usage", 1, Map.of("cleanup.policy", "delete"));
-            CHILDREN.java(
-                    Switchyard.class.getName(),
-                    "source",
-                    "kafka",
-                    "--dir=" + CLUSTER.dir(),
-                    "--brokers=" + broker.address(),
-                    "--topic=usage",
-                    "--group=usage");
+            read(broker);
             TestCluster.await("it reads", () -> !broker.committed("usage").isEmpty());
 
             var letters = new ConfigResource(ConfigResource.Type.TOPIC, "usage.dead-letters");

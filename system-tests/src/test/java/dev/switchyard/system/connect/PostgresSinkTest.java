@@ -386,7 +386,7 @@ class PostgresSinkTest {
                 .forEach(statement -> postgres.sql(statement.group().replace("publisher", "subscriber")));
         assertThat(postgres.sql("""
                 SELECT DISTINCT 'publisher.' || table_name FROM information_schema.columns
-                WHERE table_schema IN ('publisher', 'subscriber') AND table_name NOT IN ('adjusted_totals', 'known_totals')
+                WHERE table_schema IN ('publisher', 'subscriber') AND table_name NOT IN ('adjusted_totals', 'known_totals', 'missed_windows')
                 GROUP BY table_name, column_name, data_type HAVING count(*) = 1"""))
                 .doesNotContain("publisher.feed")
                 .isNotEmpty()
