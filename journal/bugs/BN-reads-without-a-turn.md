@@ -2,7 +2,7 @@
 
 **Found by** a reader of the code, a model.
 
-**How it showed.** Any number of reads of the trail, the ledger's summary, a backup's pages or an audit could hold their data on the heap at once.
+**How it showed.** Any number of reads of the trail, the ledger's summary, a backup's pages or an audit could hold their data on the heap at once. 300 audits of one window ended a node with 192 MiB.
 
 **Cause.** Each route had to ask for a turn by itself.
 

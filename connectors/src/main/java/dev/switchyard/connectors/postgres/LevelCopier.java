@@ -45,7 +45,10 @@ final class LevelCopier implements AutoCloseable {
                 INSERT INTO superseded_levels SELECT ?, ?, window_start, tenant, meter, dimensions, coalesce(old.value, 0)
                 FROM (SELECT * FROM levels WHERE window_s = ? AND %1$s) AS old
                 FULL JOIN (SELECT * FROM %2$s WHERE %1$s) AS new USING (window_start, tenant, meter, dimensions)
-                WHERE coalesce(old.value, 0) <> coalesce(new.value, 0)
+                WHERE coalesce(old.value, 0) <> coalesce(new.value, 0) AND (
+                    window_start >= (SELECT all_compared_from FROM level_feed WHERE window_s = ?)
+                    OR (tenant, meter) IN (
+                        SELECT tenant, meter FROM superseded_totals UNION SELECT tenant, meter FROM superseded_adjustments))
                 RETURNING window_s, window_start)
             INSERT INTO missed SELECT DISTINCT *, window_start + window_s * interval '1 s', 'superseded' FROM aside
             ON CONFLICT DO NOTHING""";
@@ -317,6 +320,7 @@ final class LevelCopier implements AutoCloseable {
             sql.update(
                     SET_ASIDE.formatted(complete(next.windows.fromS(), inheritedToS), incoming),
                     cluster.clusterId(),
+                    sizeS,
                     sizeS,
                     sizeS);
         }

@@ -114,6 +114,7 @@ final class Passes {
             levels.storeCorrections(); // A restatement need not make any adjustment.
             unrestated.list();
             sql.commit();
+            superseded.forgetReturned(reviewedPosition != throughPosition);
             return levels.extend(keptFrom) && schema.position(Schema.Position.ADJUSTMENTS) >= throughPosition;
         }
     }

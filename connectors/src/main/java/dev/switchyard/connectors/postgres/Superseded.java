@@ -117,6 +117,7 @@ final class Superseded {
 
     private boolean first = true;
     private boolean any = true;
+    private int forgotten;
 
     Superseded(Sql sql, Schema schema, Inheritance inheritance) {
         this.sql = sql;
@@ -127,20 +128,28 @@ final class Superseded {
     }
 
     /**
-     * Call it once a pass has stored everything.
+     * Call it once a pass has stored its windows and adjustments, and before it compares levels.
      *
      * @param adjusted whether that had any adjustment
      */
+    void forgetReturned(boolean adjusted) {
+        if (any) {
+            forgotten += forgetWindows();
+            schema.requireOwned();
+            if ((first || adjusted) && archivedThrough != null && has("adjustments")) {
+                forgotten += sql.update(FORGET_BACKFILLS, schema.cluster(), schema.cluster(), sharedPosition);
+            }
+            sql.commit();
+        }
+    }
+
+    /** Call it once that pass has stored everything. */
     void review(boolean adjusted) {
         if (!any && !has("levels")) {
             sql.commit();
             return;
         }
-        int forgotten = forgetWindows();
         schema.requireOwned();
-        if ((first || adjusted) && archivedThrough != null && has("adjustments")) {
-            forgotten += sql.update(FORGET_BACKFILLS, schema.cluster(), schema.cluster(), sharedPosition);
-        }
         if ((first || adjusted) && has("levels")) {
             forgotten += sql.update(FORGET_LEVELS);
         }
@@ -152,31 +161,32 @@ final class Superseded {
         if (first && any) {
             LOG.warn(
                     "The restored cluster lacks {} windows, {} adjustments and {} values of levels that the schema had. They"
-                            + " are in the tables superseded_*, and queries of their windows fail. Once you have billed them"
-                            + " or given them up, delete them there and start the sink again",
+                            + " are in the tables superseded_*, and queries of their windows fail. A level's row has its whole"
+                            + " old value. Once you have billed what is lacking, or given it up, delete them there and start the sink again",
                     count("windows"),
                     count("adjustments"),
                     count("levels"));
         }
         sql.commit();
         first = false;
+        forgotten = 0;
     }
 
     private int forgetWindows() {
         List<String> back = sql.query(BACK);
-        int forgotten = 0;
+        int gone = 0;
         for (String version : back) {
             if (compared.add(version)) {
                 Window window = Sql.window(version);
                 Instant start = Instant.ofEpochSecond(window.startS());
                 schema.requireOwned();
-                forgotten += sql.update(
+                gone += sql.update(
                         FORGET_WINDOW, schema.cluster(), archivedThrough, window.sizeS(), start, window.sizeS(), start);
-                forgotten += sql.update(FORGET_RESENT, schema.cluster(), window.sizeS(), start, sharedPosition);
+                gone += sql.update(FORGET_RESENT, schema.cluster(), window.sizeS(), start, sharedPosition);
                 sql.commit();
             }
         }
-        return forgotten;
+        return gone;
     }
 
     private boolean has(String table) {

@@ -39,6 +39,15 @@ final class Takeover {
                 SELECT window_start + CASE WHEN window_s > size_s THEN window_s ELSE 0 END * interval '1 s' AS first) AS reach
             WHERE replaced_by = ? AND aggregate = 'level' AND window_s >= size_s AND first < expired GROUP BY 1, 3""" + ObstacleSpans.OR_WIDEN;
 
+    /** The rows that are set aside do not tell of each lost restatement, nor of backfills and events in windows that were not copied or stay. */
+    private static final String CHOOSE_COMPARED = """
+            UPDATE level_feed SET all_compared_from = least(CASE WHEN until < inherited_until THEN all_compared_from END, CASE
+                WHEN coalesce(sizes.restatements > ?, true) THEN '-infinity'
+                WHEN ? AND copied AND kept_from = '-infinity' THEN 'infinity'
+                WHEN position > ? THEN '-infinity'
+                ELSE ?::timestamptz END)
+            FROM sizes WHERE sizes.window_s = level_feed.window_s AND sizes.window_s = ?""";
+
     /** The levels stay, and {@link LevelCopier} goes through all that the new cluster can give. */
     private static final String COMPARE_LEVELS = """
             UPDATE level_feed SET inherited_until = greatest(inherited_until, until),
@@ -177,6 +186,8 @@ final class Takeover {
             sql.update(KEEP_UNCONFIRMED, sealedBefore, sizeS, inheritance.sharedUntil(sharedEras));
         }
         sql.update(MISS_EXPIRED_LEVELS, sizeS, expired, cluster.clusterId());
+        boolean noneStay = inheritance.windows().incomplete(sizeS).isEmpty();
+        sql.update(CHOOSE_COMPARED, restatements, noneStay, position, sealedBefore, sizeS);
         sql.update(
                 COMPARE_LEVELS,
                 expired,

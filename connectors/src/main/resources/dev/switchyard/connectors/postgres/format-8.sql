@@ -18,6 +18,8 @@ ALTER TABLE missed
 
 -- Rows of levels between until and this are a lost cluster's. Those that differ from the next one's are set aside.
 ALTER TABLE level_feed ADD inherited_until timestamptz NOT NULL DEFAULT '-infinity';
+-- Before this, only those of a meter that has other rows set aside. The rest can differ only by being out of date.
+ALTER TABLE level_feed ADD all_compared_from timestamptz NOT NULL DEFAULT '-infinity';
 
 -- A sink of 0.5 left an earlier cluster's levels in the sizes that it did not copy.
 UPDATE level_feed SET inherited_until = until, position = 0, restatements = 0,

@@ -84,6 +84,30 @@ class SinkAfterLossTest {
     }
 
     @Test
+    void levelsThatWereOnlyOutOfDateAreCorrectedAndNotSetAside() throws IOException {
+        Instant start;
+        try (TestCluster old = TestCluster.of(3, Copy.SETTINGS).start()) {
+            Copy copy = copy(old).withMeters();
+            start = copy.nextLarge();
+            copy.send("vcpus", start, 8);
+            copy.awaitSealedBefore(start.plusSeconds(8));
+            copy.sink().exits(0);
+            copy.send("vcpus", start.plusSeconds(1), 0);
+            copy.awaitSealedBefore(start.plusSeconds(8));
+            old.done("backup", backup);
+        }
+        try (TestCluster fresh = TestCluster.awaitingRestore(Copy.SETTINGS).start()) {
+            Copy copy = copy(fresh).withMeters();
+            fresh.restoreAndConfirm(backup);
+
+            copy.sink().exits(0);
+
+            assertThat(copy.aside("value", "levels")).isEmpty();
+            assertThat(copy.invoice(start, 8)).isEqualTo("vcpus 8");
+        }
+    }
+
+    @Test
     void aPlannedMoveLeavesTheLevelsOfExpiredWindowsFit() throws IOException {
         Instant start;
         try (TestCluster old = TestCluster.of(3, Copy.SETTINGS).start()) {
