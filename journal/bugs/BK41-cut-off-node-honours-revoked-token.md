@@ -10,6 +10,6 @@
 
 **Cost.** While control has had no leader for 30 s, no events are taken and no sealed windows are read, even if their own groups are up.
 
-**What is left.** `/v1/status` and `/metrics` still take any token that the node knows. Operators need them in an outage, and a node alone cannot tell an outage from being cut off, nor their token from a revoked one. They change nothing, but can name tenants.
+**What is left.** `/v1/status`, `/metrics` and `declare-current` still take any token that the node knows. Operators need them in an outage, and a node alone cannot tell an outage from being cut off, nor their token from a revoked one. The first try refused `declare-current` too, and `GivenUpEntriesTest` found that a cluster then never came back from two lost disks.
 
 **Test.** `TokenCheckTest` and `CutOffTokenTest`.

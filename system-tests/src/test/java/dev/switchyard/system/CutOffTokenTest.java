@@ -39,6 +39,8 @@ class CutOffTokenTest {
             assertThat(askFirstNode(cluster, "/v1/status?partial=true", operator))
                     .isEqualTo(200);
 
+            assertThat(cluster.run("rollback").exits(1).stderr()).contains("no leader that this node can hear");
+
             cluster.local().up();
             TestCluster.await("the node refuses the token", () -> askFirstNode(cluster, "/metrics", token) == 401);
             assertThat(askFirstNode(cluster, late, operator)).isEqualTo(400);

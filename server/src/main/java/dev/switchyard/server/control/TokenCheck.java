@@ -41,6 +41,6 @@ public final class TokenCheck {
         }
         return nowMs.getAsLong() < trustedUntilMs || link.isInTouch()
                 ? null
-                : "this node is out of touch with control, so the token may have been revoked; it serves only its status and metrics";
+                : "this node is out of touch with control, so the token may have been revoked; status shows why";
     }
 }

@@ -2,6 +2,7 @@ package dev.switchyard.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.control.TokenCheck;
@@ -24,8 +25,10 @@ public final class RouteTable {
     private static final String BEARER = "Bearer ";
     private static final int MAX_PARAMETERS = 64;
 
-    /** They change nothing, and an operator needs them most while control is away. */
-    private static final Set<String> FOR_OUTAGES = Set.of("/v1/status", "/metrics");
+    private static final String COMMANDS = "/v1/commands";
+
+    /** An operator needs these most while control is away. */
+    private static final Set<String> FOR_OUTAGES = Set.of("/v1/status", "/metrics", COMMANDS);
 
     private final List<Entry> entries;
     /** Nearly every request is for this one, so its URL is not parsed. */
@@ -43,9 +46,22 @@ public final class RouteTable {
         tokens = new TokenCheck(link, Loop::nowMs);
         entries = routes.stream()
                 .map(ReadTurns::around)
+                .map(route -> route.path().equals(COMMANDS) ? onlyRescuingInDoubt(route) : route)
                 .map(route -> new Entry(route, route.path().split("/", -1)))
                 .toList();
         events = find("POST", Route.EVENTS_PATH.split("/", -1));
+    }
+
+    /** Only one command works without control. Any other could wait here, and land as the node comes back. */
+    private Route onlyRescuingInDoubt(Route commands) {
+        return commands.withHandler(request -> {
+            String doubt = tokens.doubt(request.grant());
+            if (doubt != null && !(request.json(Command.class) instanceof Command.DeclareCurrent)) {
+                throw new Problem(
+                        409, "control has no leader that this node can hear, so nothing was changed; status shows why");
+            }
+            return commands.handler().handle(request);
+        });
     }
 
     /** Throws a {@link Problem} if the request may not go on. */
