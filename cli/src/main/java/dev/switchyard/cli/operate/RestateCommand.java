@@ -54,7 +54,10 @@ public final class RestateCommand extends ClusterCommand {
     @Option(names = "--end-levels", description = "Let the span's levels end that the version does not define.")
     private boolean endLevels;
 
-    @Option(names = "--abandon", description = "Give up a run that failed, so that invoices no longer wait for it.")
+    @Option(
+            names = "--abandon",
+            description =
+                    "Give up a run that failed, so that invoices no longer wait for it. What it leaves half done is incomplete.")
     private boolean abandon;
 
     @Option(

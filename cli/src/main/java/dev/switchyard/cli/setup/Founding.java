@@ -51,7 +51,7 @@ public record Founding(Charter charter, String token) {
     }
 
     public static String newToken() {
-        return "sy_" + secret();
+        return Tokens.PREFIX + secret();
     }
 
     private static String secret() {

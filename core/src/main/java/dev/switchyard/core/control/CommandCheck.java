@@ -3,6 +3,7 @@ package dev.switchyard.core.control;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.core.control.cluster.ArchiveUrl;
+import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.core.worker.MeterDefinitions;
 import dev.switchyard.core.worker.MeterSlips;
 import dev.switchyard.protocol.Durations;
@@ -94,6 +95,10 @@ public final class CommandCheck {
                     "only a read token can be tied to a tenant, whose name cannot be empty");
         } else if (command instanceof Command.RevokeToken revoke) {
             name("token", revoke.name());
+            // Control's log would keep it, in the refusal.
+            Refusal.unless(
+                    !Tokens.looksLikeOne(revoke.name()),
+                    "give the token's name, as `switchyard token list` shows it, and not the token");
         } else if (command instanceof Command.Drain drain) {
             node(drain.node());
         } else if (command instanceof Command.Undrain undrain) {

@@ -25,6 +25,17 @@ class CommandCheckTest {
         assertThat(objectionTo(deployWithSetting("a\ud83d\ude00"))).isEmpty();
     }
 
+    @Test
+    void aTokenInThePlaceOfItsNameNeverReachesTheLog() {
+        String token = "sy_" + "0123456789abcdef".repeat(3);
+
+        assertThat(objectionTo(Map.of("command", "revoke_token", "name", token)))
+                .contains("name")
+                .doesNotContain(token);
+        assertThat(objectionTo(Map.of("command", "revoke_token", "name", "sy_sender")))
+                .isEmpty();
+    }
+
     private static Map<String, Object> rampWithBoundsOn(String meter) {
         return Map.of("command", "ramp_start", "version", "v2", "expect_diff", List.of(meter + "=-20%..0%"));
     }

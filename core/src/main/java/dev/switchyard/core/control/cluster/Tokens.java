@@ -9,7 +9,13 @@ import java.util.HexFormat;
 
 /** Tokens and jars are known by their SHA-256, in lower-case hex. */
 public final class Tokens {
+    public static final String PREFIX = "sy_";
+
     private Tokens() {}
+
+    public static boolean looksLikeOne(String text) {
+        return text.matches(PREFIX + "[0-9a-f]{48}");
+    }
 
     public static String hash(String token) {
         return sha256(Bytes.of(token.getBytes(UTF_8)));
