@@ -4,16 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.block.JsonValues;
-import dev.switchyard.core.worker.MeterDefinitions;
 import dev.switchyard.protocol.Bytes;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -51,18 +50,21 @@ public final class EventsCommand extends ClusterCommand {
     @Option(names = "--id", paramLabel = "ID", description = "Only events with this id.")
     private @Nullable String id;
 
+    private final Set<String> otherTypes = new TreeSet<>();
     private long printed;
 
     @Override
     public Integer call() throws IOException {
         ClusterApi api = cluster.api().withTimeout(PATIENCE).withPatience(PATIENCE);
         try {
-            if (meter == null) {
-                printAll(api, null);
-            } else {
-                for (String type : typesOf(meter, api)) {
-                    printAll(api, type);
-                }
+            printAll(api, meter);
+            List<String> others = List.copyOf(otherTypes);
+            if (!others.isEmpty()) {
+                out.note("The meter " + meter + " has taken events of type " + String.join(", ", others)
+                        + ". These are all of them, whatever its `where`.");
+            }
+            for (String type : others) {
+                printAll(api, type);
             }
         } catch (ApiException e) {
             throw printed == 0 ? e : Failure.unknown("the list is cut short: " + e.getMessage());
@@ -75,25 +77,6 @@ public final class EventsCommand extends ClusterCommand {
                     + (meter == null ? "" : " If a job makes that meter, give its events' type instead."));
         }
         return 0;
-    }
-
-    private Set<String> typesOf(String name, ClusterApi api) {
-        Set<String> types = new TreeSet<>();
-        for (JsonNode version :
-                api.get("/v1/status?partial=true", JsonNode.class).path("versions")) {
-            JsonNode build = version.path("build");
-            JsonNode definitions = build.path("settings").path(MeterDefinitions.SETTING);
-            if (definitions.isTextual() && !build.hasNonNull("jar_sha256")) {
-                types.addAll(MeterDefinitions.typesOf(name, definitions.textValue()));
-            }
-        }
-        types.remove(name);
-        if (!types.isEmpty()) {
-            out.note("The meter " + name + " takes events of type " + String.join(", ", types)
-                    + ". These are all of them, whatever its `where`.");
-        }
-        types.add(name);
-        return types;
     }
 
     private void printAll(ClusterApi api, @Nullable String type) throws IOException {
@@ -117,6 +100,9 @@ public final class EventsCommand extends ClusterCommand {
             for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
                 in.nextToken();
                 next = field.equals("next") ? in.getText() : next;
+                while (field.equals("other_types") && in.nextToken() == JsonToken.VALUE_STRING) {
+                    otherTypes.add(in.getText());
+                }
                 while (field.equals("events") && in.nextToken() == JsonToken.START_OBJECT) {
                     int start = (int) in.currentTokenLocation().getByteOffset();
                     int end = (int) in.skipChildren().currentLocation().getByteOffset();

@@ -2,7 +2,6 @@ package dev.switchyard.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.core.worker.Build;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.net.URI;
@@ -14,9 +13,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class EventsCommandTest {
-    private static final Build BUILD =
-            new Build("v1-b0", null, Map.of("meters", "[{\"name\":\"bytes\",\"type\":\"http\"}]"));
-
     @ParameterizedTest
     @CsvSource({"http, the-event", "bytes, the-event", "other, No event matches"})
     void aMeterIsFoundByTheNameOnItsInvoice(String meter, String shown, @TempDir Path dir) throws IOException {
@@ -39,8 +35,8 @@ class EventsCommandTest {
     }
 
     private static Object reply(URI call) {
-        return call.getPath().equals("/v1/status")
-                ? Map.of("versions", List.of(Map.of("build", BUILD)))
+        return call.getQuery().contains("meter=bytes")
+                ? Map.of("other_types", List.of("http"), "events", List.of())
                 : Map.of(
                         "events",
                         call.getQuery().contains("meter=http") ? List.of(Map.of("id", "the-event")) : List.of());

@@ -2,8 +2,10 @@ package dev.switchyard.core.control;
 
 import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.MeterDefinitions;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Json;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -14,15 +16,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param trial a patch that workers are loading on the side; it replaces the build only once it has loaded
  * @param replaced its earlier builds that had a jar, oldest first; null if it has had none since cluster version 2
+ * @param formerSources likewise, those of its earlier builds' meters that the present one lacks
  */
 public record JobVersion(
         String name,
         Build build,
         Stage stage,
         @Nullable Build trial,
-        @Nullable List<JarBuild> replaced) {
+        @Nullable List<JarBuild> replaced,
+        @Nullable List<MeterDefinitions.Source> formerSources) {
     public JobVersion(String name, Build build, Stage stage, @Nullable Build trial) {
-        this(name, build, stage, trial, null);
+        this(name, build, stage, trial, null, null);
     }
 
     /** Enough of a build to tell whether another has its jar, or its settings too. */
@@ -68,17 +72,32 @@ public record JobVersion(
     }
 
     JobVersion at(Stage next) {
-        return new JobVersion(name, build, next, null, replaced);
+        return new JobVersion(name, build, next, null, replaced, formerSources);
     }
 
     JobVersion trying(Build next) {
-        return new JobVersion(name, build, Stage.DEPLOYED, next, replaced);
+        return new JobVersion(name, build, Stage.DEPLOYED, next, replaced, formerSources);
     }
 
     JobVersion running(Build next, int clusterVersion) {
         List<JarBuild> earlier =
                 clusterVersion < ClusterVersion.SECOND ? List.of() : jarBuilds().toList();
-        return new JobVersion(name, next, Stage.DEPLOYED, null, earlier.isEmpty() ? null : earlier);
+        List<MeterDefinitions.Source> dropped = new ArrayList<>(
+                clusterVersion < ClusterVersion.SECOND ? List.of() : sources().toList());
+        dropped.removeAll(MeterDefinitions.sourcesOf(next));
+        return new JobVersion(
+                name,
+                next,
+                Stage.DEPLOYED,
+                null,
+                earlier.isEmpty() ? null : earlier,
+                dropped.isEmpty() ? null : dropped);
+    }
+
+    /** Of the meters that any of its builds has defined. */
+    public Stream<MeterDefinitions.Source> sources() {
+        return Stream.concat(
+                Stream.ofNullable(formerSources).flatMap(List::stream), MeterDefinitions.sourcesOf(build).stream());
     }
 
     /** Oldest first, with its present one. */

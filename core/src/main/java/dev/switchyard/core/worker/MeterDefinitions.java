@@ -38,13 +38,19 @@ public final class MeterDefinitions {
         return tree(json).toString();
     }
 
-    /** The event types on which a list defines that meter; none if the list is one that no job can run. */
-    public static List<String> typesOf(String meter, String json) {
+    /** A meter takes the events of a type. */
+    public record Source(String meter, String type) {}
+
+    /** None for a jar, or for a list that no job can run. */
+    public static List<Source> sourcesOf(Build build) {
+        String json = build.settings().get(SETTING);
+        if (json == null || build.jarSha256() != null) {
+            return List.of();
+        }
         try {
             return byType(json).values().stream()
                     .flatMap(List::stream)
-                    .filter(definition -> definition.meter().name().equals(meter))
-                    .map(MeterDefinition::type)
+                    .map(definition -> new Source(definition.meter().name(), definition.type()))
                     .toList();
         } catch (IllegalArgumentException e) {
             return List.of();

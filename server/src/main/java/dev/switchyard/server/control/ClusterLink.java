@@ -1,6 +1,7 @@
 package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.Jobs;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Past;
@@ -52,6 +53,9 @@ public interface ClusterLink {
     Map<String, WorkerReport.Stuck> lateUses();
 
     Retention retention();
+
+    /** The retired ones too. */
+    List<JobVersion> versions();
 
     /** The archive needs nothing of the log before this time. */
     default long archivedThroughS(int log) {

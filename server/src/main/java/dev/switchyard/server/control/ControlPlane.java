@@ -3,6 +3,7 @@ package dev.switchyard.server.control;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.CommandCheck;
 import dev.switchyard.core.control.Grant;
+import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.Jobs;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Past;
@@ -238,6 +239,11 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     @Override
     public Map<String, Build> builds() {
         return copy.get().config().builds();
+    }
+
+    @Override
+    public List<JobVersion> versions() {
+        return copy.get().config().versions();
     }
 
     @Override

@@ -1,10 +1,12 @@
 package dev.switchyard.server.listing;
 
+import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.listing.EventCursor;
 import dev.switchyard.core.listing.EventQuery;
+import dev.switchyard.core.worker.MeterDefinitions;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
@@ -93,6 +95,19 @@ public final class TenantEventsRoute {
         return value;
     }
 
+    /** On which a meter of that name is or was defined. */
+    private List<String> otherTypes(@Nullable String name) {
+        return name == null
+                ? List.of()
+                : link.versions().stream()
+                        .flatMap(JobVersion::sources)
+                        .filter(source ->
+                                source.meter().equals(name) && !source.type().equals(name))
+                        .map(MeterDefinitions.Source::type)
+                        .distinct()
+                        .toList();
+    }
+
     private CompletableFuture<Void> requireOwnEvents(Instant from) {
         if (!charter.awaitsRestore()) {
             return CompletableFuture.completedFuture(null);
@@ -114,7 +129,7 @@ public final class TenantEventsRoute {
     private final class Listing {
         private final EventQuery query;
         private final int limit;
-        private final Encoder body = new Encoder().putUtf8("{\"events\":[");
+        private final Encoder body = new Encoder().putUtf8("{");
         private final long untilMs = caller.nowMs() + LogSearch.TURN_MS;
         private int count;
         private int logs = link.timeline().routing().logs(charter.settings());
@@ -123,6 +138,11 @@ public final class TenantEventsRoute {
         Listing(EventQuery query, int limit) {
             this.query = query;
             this.limit = limit;
+            List<String> others = otherTypes(query.meter());
+            if (!others.isEmpty()) {
+                body.putUtf8("\"other_types\":").putRaw(Json.encode(others)).putUtf8(",");
+            }
+            body.putUtf8("\"events\":[");
             width = link.timeline().routing().widths().of(Partitioner.bucket(query.tenant()));
         }
 
