@@ -24,9 +24,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /**
  * An entry whose apply throws stops every replica, at every start. This takes the logs of simulated clusters apart, and
@@ -44,6 +46,7 @@ class ApplyFuzzTest {
     private final Set<String> disturbedKinds = new TreeSet<>();
 
     @Test
+    @Timeout(value = 30, unit = TimeUnit.MINUTES)
     void noOrderOfStepsStopsAReplicaOrPartsItFromOneThatRestarts() {
         for (int seed = 1; seed <= SEEDS; seed++) {
             Simulation first = Simulation.of(seed, line -> {});

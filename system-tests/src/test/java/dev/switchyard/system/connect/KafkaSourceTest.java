@@ -26,6 +26,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,7 @@ class KafkaSourceTest {
     private static Path config;
 
     private final Instant time = Instant.now().minusSeconds(2);
+    private final AtomicBoolean stop = new AtomicBoolean();
 
     @BeforeAll
     static void startBroker(@TempDir Path dir) throws Exception {
@@ -59,6 +61,13 @@ class KafkaSourceTest {
                         + "\r\nsession.timeout.ms=3000 \r\nheartbeat.interval.ms=300\r\n");
     }
 
+    /** Or a test that fails leaves the next a busy producer and a dead node. */
+    @AfterEach
+    void stopProducingAndStartNodes() {
+        stop.set(true);
+        CLUSTER.local().up();
+    }
+
     @AfterAll
     static void disconnect() {
         producer.close();
@@ -68,8 +77,7 @@ class KafkaSourceTest {
     @Test
     void totalsAreExactThroughKillsAndRebalances() throws Exception {
         broker.createTopic("busy", 4, Map.of());
-        AtomicBoolean stop = new AtomicBoolean();
-        CompletableFuture<Long> produced = CompletableFuture.supplyAsync(() -> produceUntil(stop));
+        CompletableFuture<Long> produced = CompletableFuture.supplyAsync(this::produceUntilStopped);
 
         Process first = source("busy");
         awaitProgress("busy");
@@ -205,7 +213,7 @@ class KafkaSourceTest {
                 .contains("enable.auto.commit=false");
     }
 
-    private long produceUntil(AtomicBoolean stop) {
+    private long produceUntilStopped() {
         long count = 0;
         for (; !stop.get(); count++) {
             byte[] event = Events.json("busy", "calls", count, time, count).getBytes(UTF_8);
