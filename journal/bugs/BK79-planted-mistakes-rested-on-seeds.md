@@ -6,8 +6,8 @@
 
 **Cause.** Each change to what is simulated gives every seed another run, so a rare mistake's seed was lost again and again.
 
-**Fix.** `mistakes.json` names a test method for 100 of them. Half had such a test already, and the others got one or had it found among the simulator's stories. The other eight are caught by one of the first nine seeds, so a shift will not lose them.
-`mistakes.py --fit` checks in a second that each edit finds its text. `--named` compiles each, and sees its test fail.
+**Fix.** `mistakes.json` names a test method for 102 of them. Half had such a test already, and the others got one or had it found among the simulator's stories. The other six are caught by one of the first nine seeds, so a shift is unlikely to lose them.
+`mistakes.py --fit` checks in a second that each edit finds its text. `--named` compiles each, and sees its test fail. CI runs that.
 
 A run of 200 seeds or more fails under an average of 30 checked invoices a seed, or 5 with levels and no doubt. Seeds 1 to 200 had 72 and 14.
 

@@ -3,6 +3,7 @@ package dev.switchyard.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.check.Usage;
@@ -60,6 +61,33 @@ class NarrowMomentsTest {
         script.until(90);
 
         assertThat(script.read(Script.FIRST_MINUTE)).isEqualTo("version 2: v1 counts 1 and sums 70");
+    }
+
+    @Test
+    void theGuardRepairsAWindowWhileTheFoundingJarIsUploadedAgain() {
+        Bills bills = new Bills();
+        bills.done(new Command.Deploy("v2", null, Map.of("surcharge_on", "dear")));
+        bills.ramp(0);
+        Window window = bills.nextWindow();
+        bills.simulation.client.upload(new ControlEntry.JarChunk(Simulation.FIRST_JOB.jarSha256(), 0, 2));
+        bills.run(1);
+        bills.accept(bills.event("acme", "dear", bills.nowS(), 7));
+
+        assertThat(bills.invoice("acme", window)).isEqualByComparingTo("7");
+    }
+
+    @Test
+    void aBackfillThatIsStuckForLongerThanTheLogIsKeptIsBilledAfterAPatch() {
+        Bills bills = new Bills();
+        bills.done(new Command.SetRetention(0L, Map.of()));
+        bills.done(new Command.Patch("v1", null, Map.of("fails_on", "calls"), null));
+        Window window = bills.nextWindow();
+        bills.seal(window);
+        bills.backfill(bills.event("acme", "e", window.startS(), 7));
+        bills.run(300);
+        bills.done(new Command.Patch("v1", null, Map.of("fails_on", ""), null));
+
+        assertThat(bills.invoice("acme", window)).isEqualByComparingTo("7");
     }
 
     @Test
