@@ -1,13 +1,14 @@
-# Open: a plain patch after a recompute reprices earlier backfills
+# A plain patch after a recompute repriced earlier backfills
 
 **Found by** a tester of the fixes, a model.
 
 **How it showed.** A window had 100 in time and a backfill of 1,000. A recompute doubled the price, and a plain patch set it to 5 before the seal. The invoice was 5,200 for 2,200, in 0.5.0 too.
 
-**Cause.** `Recompute.mender` and `Mender.buildOf` take the version's build at the seal, not the recompute's.
+**Cause.** Backfills are mended once their window has sealed, and the mend took each version's build at that time. A patch of a guard's base did the same: 5,100 for 1,100.
 
-**Fix.** None yet, and none was tried. The lead is to keep the recompute's build, as `KeepBuild` does for a restatement, and to mend with it.
+**Fix.** Control keeps the builds that ran at a recompute until its backfills are mended, and the ledger marks which backfills it had then. If a build has changed since, the kept ones compute those, and later backfills stay as they were billed.
+Mending all with the kept build would have given the later ones the old price.
 
-**Cost.** None.
+**Cost.** From cluster version 2. If the kept build fails on a backfill, or is caught, the present one mends, as before. So it does after a restore, which brings neither the builds nor the mark.
 
-**Test.** `PatchAfterRecomputeTest`, which is expected to fail.
+**Test.** `PatchBeforeMendTest` and `PatchAfterRecomputeTest`. The simulator's `Recipes` no longer takes a later build for a backfill that was billed already.

@@ -114,6 +114,7 @@ final class CommandScene {
         bills.accept(events(window.startS(), 100));
         bills.run(8);
         bills.backfill(events(window.startS(), 1000));
+        bills.await(simulation.referee.adjustments::areAllRecorded);
         return window;
     }
 
@@ -240,6 +241,7 @@ final class CommandScene {
         bills.backfill(events(sealed.startS(), 1));
         bills.backfill(events(open.startS(), 1));
         bills.seal(next);
+        bills.await(simulation.referee.adjustments::areAllRecorded);
 
         Map<String, String> seen = new TreeMap<>();
         List<Window> windows = List.of(sealed, open, next);

@@ -238,6 +238,22 @@ class DraftsTest {
         assertThat(book.open().heads()).isEmpty();
     }
 
+    @Test
+    void noRequestForOneTenantEndsARestatementOfAll() {
+        book.raiseVersion();
+        long all = book.begin(BOTH, "v2-b1", 100);
+        book.stage(all, change(HOUR, "a", -7));
+        Target one = new Target(BOTH.fromS(), BOTH.untilS(), "a");
+
+        book.abandon(one, 100);
+        book.take(new Revise.HandOver(new Revise.Asked(one, "v3-b2", 100)));
+        book.swap(book.begin(one, "v3-b2", 100), 1);
+
+        assertThat(open()).containsExactly(all);
+        assertThat(book.standing("a", HOUR).awaited()).isNotNull();
+        assertThat(book.open().heads()).isEmpty();
+    }
+
     private boolean backfill(Window window, String tenant) {
         return book.backfill(AdjustmentBlock.backfilled(
                 window, "v1", row(tenant, Aggregate.SUM, 1).encode()));

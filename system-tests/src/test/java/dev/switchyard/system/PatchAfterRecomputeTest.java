@@ -9,15 +9,11 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 @Timeout(600)
 class PatchAfterRecomputeTest {
     @Test
-    @ExpectedToFail(
-            value = "backfills are mended with the version's build at the seal",
-            withExceptions = AssertionError.class)
     void aPlainPatchLeavesEarlierBackfillsAtTheRecomputedPrice() throws Exception {
         String invoice = SetUp.resultOf(() -> {
             Window large = LargeWindow.startingIn(20, 70);

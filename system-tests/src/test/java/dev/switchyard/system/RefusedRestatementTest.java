@@ -6,12 +6,10 @@ import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 class RefusedRestatementTest {
     @Test
-    @ExpectedToFail(value = "restate keeps its build before it checks the span", withExceptions = AssertionError.class)
     void itBindsNoNameOfALevel() throws Exception {
         Cli patch = SetUp.resultOf(() -> {
             try (TestCluster cluster = TestCluster.small().start()) {

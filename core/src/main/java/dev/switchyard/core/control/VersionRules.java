@@ -1,7 +1,6 @@
 package dev.switchyard.core.control;
 
 import dev.switchyard.core.control.JobVersion.Stage;
-import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
@@ -189,12 +188,7 @@ final class VersionRules {
             Refusal.unless(jar == null || state.hasJar(jar), "the cluster no longer has the jar of " + id);
             state.config = state.config.withKept(id, version.build());
         }
-        long levelsEpoch = state.timeline.routing().epochs().stream()
-                .filter(epoch ->
-                        epoch.levels() != null && epoch.levels().build().equals(id))
-                .mapToLong(Epoch::number)
-                .max()
-                .orElse(0);
+        long levelsEpoch = state.timeline.routing().levelsEpochOf(id);
         return Outcome.done(id + " is kept", Map.of("version", name, "build", id, "levels_epoch", levelsEpoch));
     }
 

@@ -4,6 +4,7 @@ import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.Order;
 import dev.switchyard.core.revision.Recompute;
+import dev.switchyard.core.revision.RecomputeMark;
 import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.revision.Tenants;
 import dev.switchyard.core.timeline.Epoch;
@@ -16,8 +17,10 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out each automatic {@link Order} once its window has sealed. Two nodes may do so at once, which only wastes work. */
 public final class Mender {
@@ -112,18 +115,43 @@ public final class Mender {
     }
 
     private void mendBackfills(Order order, Cut cut) {
+        Recompute recompute = Objects.requireNonNull(order.recompute());
+        RecomputeMark mark = cut.marks().stream()
+                .filter(each -> each.recompute().equals(recompute))
+                .findAny()
+                .orElse(null);
+        Map<String, Build> present = node.builds();
+        Map<String, Build> then =
+                recompute.buildsThen(present, node.keptBuilds(), node.timeline().routing());
+        if (mark != null && !then.equals(present)) {
+            try {
+                mendBackfills(order, cut, then, mark);
+                return;
+            } catch (Obstacle e) {
+                if (!e.isFailureOfJob()) {
+                    throw e;
+                }
+                // A patch is what frees the events on which a build fails.
+            }
+        }
+        mendBackfills(order, cut, present, null);
+    }
+
+    /** @param mark null if the builds are the present ones, which bill the later backfills too */
+    private void mendBackfills(Order order, Cut cut, Map<String, Build> deployed, @Nullable RecomputeMark mark) {
         Window window = order.target().span();
         Tenants tenants = order.cells().tenants();
-        Map<String, Build> deployed = node.builds();
+
         List<Recount> recounts = new ArrayList<>();
         for (Recompute.Share share : order.menders(deployed, node.timeline().routing())) {
             Recount recount = new Recount(
-                    node,
-                    List.of(window.sizeS()),
-                    share.version(),
-                    buildOf(share.version(), deployed),
-                    true,
-                    row -> tenants.holds(row) && share.meters().test(row.meter()));
+                            node,
+                            List.of(window.sizeS()),
+                            share.version(),
+                            buildOf(share.version(), deployed),
+                            true,
+                            row -> tenants.holds(row) && share.meters().test(row.meter()))
+                    .upTo(mark);
             String judge = share.judge();
             recounts.add(judge == null ? recount : recount.guardedBy(buildOf(judge, deployed)));
         }

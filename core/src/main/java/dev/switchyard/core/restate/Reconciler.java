@@ -34,6 +34,7 @@ final class Reconciler {
     private long found;
     private int slices;
     private boolean mayHaveEffect;
+    private Runnable beforeEffect = () -> {};
 
     /** @param recounts one for each build of the recipe */
     Reconciler(RestateHost node, Cells cells, List<Recount> recounts, Revise.@Nullable Asked asked) {
@@ -63,6 +64,12 @@ final class Reconciler {
 
     /** Returns how many adjustments it has published. */
     long run() {
+        return run(() -> {});
+    }
+
+    /** @param beforeEffect runs once, before an operator's draft changes anything. It may still refuse. */
+    long run(Runnable beforeEffect) {
+        this.beforeEffect = beforeEffect;
         Cut cut = node.revise(plan);
         try {
             for (int pass = 1; cut.publishedBy(plan.draft()).isEmpty(); pass++) {
@@ -88,7 +95,7 @@ final class Reconciler {
         listed.removeIf(each -> due.at(each.window).contains(each.difference.tenant()));
         recount(due, begun, this::stage);
 
-        mayHaveEffect = plan.asked() != null;
+        beginToTakeEffect();
         Revise swap = new Revise.Swap(plan.draft(), number);
         while (true) { // Each call publishes some more, of this draft or of one that came first.
             Cut cut = node.revise(swap);
@@ -115,7 +122,9 @@ final class Reconciler {
 
     /** Even no blocks, which shows the ledger that the draft is alive. */
     private void stage(List<AdjustmentBlock> blocks, long doneUntilS) {
-        mayHaveEffect |= plan.asked() != null && !blocks.isEmpty();
+        if (!blocks.isEmpty()) {
+            beginToTakeEffect();
+        }
         int most = node.limits().blocks();
         for (int first = 0; first == 0 || first < blocks.size(); first += most) {
             List<AdjustmentBlock> some = blocks.subList(first, Math.min(blocks.size(), first + most));
@@ -131,6 +140,14 @@ final class Reconciler {
                     throw Obstacle.unsure("the ledger did not take a part of it");
                 }
             }
+        }
+    }
+
+    private void beginToTakeEffect() {
+        if (plan.asked() != null && !mayHaveEffect) {
+            draftIn(node.cut());
+            beforeEffect.run();
+            mayHaveEffect = true;
         }
     }
 

@@ -40,7 +40,7 @@ public record Restatement(RestateHost node, String version, Build build) {
         Settings settings = node.settings();
         if (!dryRun) {
             requireOpen(node);
-            keepBuild(List.of(asked));
+            requireLedgerAt(levelsEpoch());
         }
         Cut cut = node.cut();
         List<Head> heads = cut.ownHeads();
@@ -52,14 +52,17 @@ public record Restatement(RestateHost node, String version, Build build) {
                 target.span(), settings, window -> mayCut(target.over(window), heads), objection);
 
         Cells cells = target.cells(settings.windowsS());
-        requireSameSources(target);
-        requireLevelsKept(target, cells, recount);
-        if (!mayEndLevels) {
-            requireLevelsOf(
-                    cells,
-                    "whatever runs there would end, for later spans too, and no adjustment would show it."
-                            + " If that is meant, add --end-levels (end_levels=true)");
-        }
+        Runnable checkLevels = () -> {
+            requireSameSources(target);
+            requireLevelsKept(target, cells, recount);
+            if (!mayEndLevels) {
+                requireLevelsOf(
+                        cells,
+                        "whatever runs there would end, for later spans too, and no adjustment would show it."
+                                + " If that is meant, add --end-levels (end_levels=true)");
+            }
+        };
+        checkLevels.run();
         Revise.Asked request = new Revise.Asked(target, build.id(), sentS);
         if (!dryRun) {
             requireNoWiderRival(request, cut);
@@ -70,7 +73,7 @@ public record Restatement(RestateHost node, String version, Build build) {
                     + "' has no usage in this span, so nothing was restated; check its spelling");
         }
         Reconciler reconciler = new Reconciler(node, cells, List.of(recount), request);
-        long adjustments = dryRun ? reconciler.dryRun() : reconciler.run();
+        long adjustments = dryRun ? reconciler.dryRun() : reconciler.run(() -> keepBuild(checkLevels));
 
         Map<String, Long> windows = new LinkedHashMap<>();
         settings.windowsS()
@@ -97,14 +100,11 @@ public record Restatement(RestateHost node, String version, Build build) {
         }
     }
 
-    /** One tenant's restatement would end it, and so hold up every other tenant. */
-    private static void requireNoWiderRival(Revise.Asked request, Cut cut) {
+    /** The ledger enforces it from the second cluster version on. */
+    public static void requireNoWiderRival(Revise.Asked request, Cut cut) {
         for (Draft draft : cut.drafts()) {
             Revise.Asked other = draft.plan().asked();
-            if (other != null
-                    && other.target().tenant() == null
-                    && request.target().tenant() != null
-                    && draft.rivals(request)) {
+            if (other != null && request.yieldsTo(draft)) {
                 throw Obstacle.refused("`restate " + other.target().options() + "` is under way for all tenants, with "
                         + other.build() + ". Wait for it, or if it has failed, run it again or with --abandon");
             }
@@ -173,7 +173,9 @@ public record Restatement(RestateHost node, String version, Build build) {
     public void takeLaterBackfills(Target asked, long sentS) {
         Stream<Head> retired =
                 AbsentOwners.retired(node.timeline().routing(), node.builds().keySet(), node.settings());
-        List<Head> heads = node.cut().heads();
+        Cut cut = node.cut();
+        requireNoWiderRival(new Revise.Asked(asked, build.id(), sentS), cut);
+        List<Head> heads = cut.heads();
         List<Target> restated = Stream.concat(
                         retired.filter(owner -> AbsentOwners.speaksIn(asked, owner, heads)), heads.stream())
                 .map(Head::target)
@@ -189,13 +191,17 @@ public record Restatement(RestateHost node, String version, Build build) {
                         Math.min(each.untilS(), asked.untilS()),
                         each.tenant() == null ? asked.tenant() : each.tenant()))
                 .toList();
-        keepBuild(parts);
-        parts.forEach(this::requireSameSources);
-        requireLevelsOf(
-                parts.stream()
-                        .map(part -> part.cells(node.settings().windowsS()))
-                        .reduce(Cells.NONE, Cells::union),
-                "no backfill could start or stop it there. Deploy a version that defines all of the span's levels, and name that one");
+        requireLedgerAt(levelsEpoch());
+        Runnable checkLevels = () -> {
+            parts.forEach(this::requireSameSources);
+            requireLevelsOf(
+                    parts.stream()
+                            .map(part -> part.cells(node.settings().windowsS()))
+                            .reduce(Cells.NONE, Cells::union),
+                    "no backfill could start or stop it there. Deploy a version that defines all of the span's levels, and name that one");
+        };
+        checkLevels.run();
+        keepBuild(checkLevels);
         for (Target both : parts) {
             Revise.Asked request = new Revise.Asked(both, build.id(), sentS);
             Cut after = node.revise(new Revise.HandOver(request));
@@ -209,17 +215,28 @@ public record Restatement(RestateHost node, String version, Build build) {
         }
     }
 
-    /** Before any head names the build, since a patch or the guard may replace it at any time. */
-    private void keepBuild(List<Target> targets) {
-        // A kept build binds its levels' names for good. Callers ask again, since only then is the ledger sure to know
-        // it.
-        targets.forEach(this::requireSameSources);
+    /**
+     * Before any head names the build, since a patch or the guard may replace it at any time. But after all that can refuse, since a
+     * kept build binds its levels' names for good.
+     *
+     * @param checkLevels runs again, since only now is the ledger sure to know them
+     */
+    private void keepBuild(Runnable checkLevels) {
         Outcome kept = node.keepBuild(version, build.id());
         if (!kept.succeeded()) {
             throw Obstacle.refused(kept.message());
         }
-        // A ledger that lacks this epoch would take the head for one that ends every level.
-        long levelsEpoch = kept.reply().path("levels_epoch").asLong();
+        requireLedgerAt(kept.reply().path("levels_epoch").asLong());
+        checkLevels.run();
+    }
+
+    /** As far as this node knows; 0 if the build has none. */
+    private long levelsEpoch() {
+        return node.timeline().routing().levelsEpochOf(build.id());
+    }
+
+    /** A ledger that lacks this epoch would take the build for one that ends every level. */
+    private void requireLedgerAt(long levelsEpoch) {
         if (levelsEpoch > 0 && node.cut().epoch() < levelsEpoch) {
             throw Obstacle.refused("the ledger has yet to hear of " + build.id() + "; run it again");
         }

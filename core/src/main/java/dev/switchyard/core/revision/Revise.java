@@ -102,6 +102,12 @@ public sealed interface Revise {
      * @param sentS a log time from no later than its sending
      */
     record Asked(Target target, String build, long sentS) {
+        /** One tenant's request must not end a restatement of all, since every other tenant would be held up. */
+        public boolean yieldsTo(Draft draft) {
+            Asked other = draft.plan().asked();
+            return other != null && other.target.tenant() == null && target.tenant() != null && draft.rivals(this);
+        }
+
         Map<String, String> builds() {
             return Map.of(Build.versionOf(build), build);
         }

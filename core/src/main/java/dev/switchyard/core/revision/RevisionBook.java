@@ -147,7 +147,8 @@ public final class RevisionBook {
     private boolean admit(Revise.Asked asked) {
         return hasFirstRules()
                 ? overrule(asked)
-                : revisions.admit(asked, ledger.timeS().getAsLong());
+                : drafts().stream().noneMatch(asked::yieldsTo)
+                        && revisions.admit(asked, ledger.timeS().getAsLong());
     }
 
     /**
@@ -155,7 +156,9 @@ public final class RevisionBook {
      * which would undo the request.
      */
     private boolean overrule(Revise.Asked asked) {
-        if ((!hasFirstRules() && drafts.isPublishingIn(asked.target()))
+        if ((!hasFirstRules()
+                        && (drafts.isPublishingIn(asked.target())
+                                || drafts().stream().anyMatch(asked::yieldsTo)))
                 || !revisions.admit(asked, ledger.timeS().getAsLong())) {
             return false;
         }

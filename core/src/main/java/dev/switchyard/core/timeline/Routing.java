@@ -265,4 +265,14 @@ public record Routing(List<Epoch> epochs) {
     public static List<Long> sizesOf(Lane lane, Settings settings) {
         return lane.role() == Lane.Role.SHADOW ? settings.windowsS().subList(0, 1) : settings.windowsS();
     }
+
+    /** The last epoch that says which levels the build has; 0 if none does. */
+    public long levelsEpochOf(String build) {
+        return epochs().stream()
+                .filter(epoch ->
+                        epoch.levels() != null && epoch.levels().build().equals(build))
+                .mapToLong(Epoch::number)
+                .max()
+                .orElse(0);
+    }
 }

@@ -112,6 +112,7 @@ public final class RestateRoute implements AutoCloseable {
         return afterItsSecond(asked.sentS())
                 .thenCompose(passed -> node.ledger.adjustments().revise(new Revise.Abandon(asked)))
                 .thenApply(cut -> {
+                    Restatement.requireNoWiderRival(asked, cut);
                     if (cut.drafts().stream().anyMatch(draft -> draft.rivals(asked))) {
                         throw new Problem(
                                 409,
@@ -125,7 +126,8 @@ public final class RestateRoute implements AutoCloseable {
                                 "a later `restate` of these windows came first; run it again if it is still wanted");
                     }
                     return spans(cut);
-                });
+                })
+                .exceptionallyCompose(RestateRoute::explained);
     }
 
     /** Never 0, which means undated. A dry run can undo nothing, so it need not say when it was sent. */

@@ -33,7 +33,8 @@ record Recipes(Decisions decisions) {
     Outcomes backfill(Usage event, List<Usage> all, Window window, long byMs) {
         Epoch epoch = decisions.epochOf(window);
         String owner = epoch.owner(Partitioner.bucket(event.identity().tenant()));
-        Set<Map<String, String>> own = ownersJobs(owner, window, byMs);
+        Set<Map<String, String>> own =
+                ownersJobs(owner, window, byMs, decisions.builds.jobsFor(event, owner)::contains);
         if (isRetired(owner)) {
             decisions.bases().forEach(base -> own.addAll(decisions.builds.jobsOf(base, null)));
         }
@@ -85,11 +86,12 @@ record Recipes(Decisions decisions) {
 
     /** Those that may have computed the tenant's events that came in time. */
     Set<Map<String, String>> ownersJobsFor(String tenant, Window window, long byMs) {
-        return ownersJobs(decisions.epochOf(window).owner(Partitioner.bucket(tenant)), window, byMs);
+        return ownersJobs(decisions.epochOf(window).owner(Partitioner.bucket(tenant)), window, byMs, any -> true);
     }
 
     /** Its builds from the window's last recompute on, and those that stand in for them. */
-    private Set<Map<String, String>> ownersJobs(String owner, Window window, long byMs) {
+    private Set<Map<String, String>> ownersJobs(
+            String owner, Window window, long byMs, Predicate<Map<String, String>> mayBill) {
         LedgerOrder last = recomputes(owner, window)
                 .filter(each -> each.replacedAtMs < byMs && !each.cutShort)
                 .map(each -> each.order)
@@ -102,6 +104,7 @@ record Recipes(Decisions decisions) {
                 .orElse(null);
         Set<Map<String, String>> jobs =
                 new HashSet<>(decisions.builds.jobsOf(owner, last == null ? null : last.build()));
+        jobs.removeIf(mayBill.negate());
         recomputes(owner, window)
                 .flatMap(each -> Stream.ofNullable(each.order.like()))
                 .forEach(model -> jobs.addAll(decisions.builds.jobsOf(model, null)));

@@ -1,0 +1,64 @@
+package dev.switchyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.switchyard.core.control.Command;
+import dev.switchyard.protocol.Window;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** A recomputed window's backfills are mended once it has sealed. A plain patch in between bills no event again. */
+class PatchBeforeMendTest {
+    private final Bills bills = new Bills();
+
+    private Window withABackfill() {
+        Window window = bills.nextWindow();
+        bills.accept(bills.event("acme", "e", window.startS(), 100));
+        bills.run(8);
+        bills.backfill(bills.event("acme", "e", window.startS(), 1000));
+        return window;
+    }
+
+    private void patch(String version, String scale, boolean recompute) {
+        bills.done(new Command.Patch(version, null, Map.of("scale", scale), null, recompute));
+    }
+
+    @Test
+    void eachBackfillKeepsThePriceOfItsTime() {
+        Window window = withABackfill();
+        patch("v1", "2", true);
+        bills.backfill(bills.event("acme", "e", window.startS(), 10));
+        patch("v1", "5", false);
+        bills.backfill(bills.event("acme", "e", window.startS(), 1));
+        patch("v1", "7", false);
+
+        assertThat(bills.nowS()).isLessThan(window.endS());
+        assertThat(bills.invoice("acme", window)).isEqualByComparingTo("2225");
+        assertThat(bills.control().config().keptBuilds())
+                .as("nothing needs the recompute's build now")
+                .isEmpty();
+    }
+
+    @Test
+    void aPatchOfTheBaseLeavesTheBackfillsOfARecomputedRampAlone() {
+        bills.done(new Command.Deploy("v2", null, Map.of("scale", "0.9")));
+        bills.ramp(20);
+        Window window = withABackfill();
+        bills.done(new Command.Rollback(true));
+        patch("v1", "5", false);
+
+        assertThat(bills.nowS()).isLessThan(window.endS());
+        assertThat(bills.invoice("acme", window)).isEqualByComparingTo("1100");
+    }
+
+    @Test
+    void aPatchStillFreesTheBackfillOnWhichTheRecomputesBuildFails() {
+        Window window = bills.nextWindow();
+        bills.run(8);
+        bills.backfill(bills.event("acme", "e", window.startS(), 1000));
+        bills.done(new Command.Patch("v1", null, Map.of("scale", "2", "fails_on", "calls"), null, true));
+        bills.done(new Command.Patch("v1", null, Map.of("fails_on", ""), null));
+
+        assertThat(bills.invoice("acme", window)).isEqualByComparingTo("2000");
+    }
+}
