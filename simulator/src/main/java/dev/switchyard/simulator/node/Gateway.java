@@ -118,7 +118,7 @@ final class Gateway {
                     case "keepBuild" -> command(new Command.KeepBuild((String) arguments[0], (String) arguments[1]));
                     case "clockTrouble" -> null;
                     case "latestRealTimeMs" -> OptionalLong.of(world.realMs());
-                    case "isInTouch" -> true;
+                    case "isInTouch" -> !node.timeline().routing().epochs().isEmpty();
                     case "retention" -> node.retention();
                     case "jobs" -> Jobs.of(node.config());
                     case "lateUses" -> Map.of();
