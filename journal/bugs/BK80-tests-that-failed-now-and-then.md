@@ -9,5 +9,6 @@
 | The Kafka tests (K82) | Only with three classes on one core: two of eight tests timed out. | Lack of CPU. A source's JVM took 30 to 71 s to start, within a wait of 60 s. One used up its 10 s to reach a node, and exited. | **None for that**, since a longer wait would loosen them. By reading, one failure in `KafkaSourceTest` also left the next tests a busy producer and a dead node, and no longer does. |
 | A batch of seeds (K83) | Not again | Five minutes of wall time for 200 seeds, which take about four minutes of CPU. The slowest of seeds 1 to 200 took 4 s. | Each seed may take 30 s of CPU. Wall time only ends a hang. |
 | The Kubernetes test (K84) | Not again | By reading: it took exit 3, "the outcome is unknown", for a failure. | It runs such a command again for up to two minutes, as the manual says. |
+| `LoadingTest`, a group whose replicas all load | Term 3 for 2: once under load, and in three runs of three with the assigned leader started 2.5 s late | Another replica is then elected, and rightly hands over to it. The test took that for an election too many. A pause of the whole JVM of over a second fails it too, and still does. | It allows exactly that hand-over. |
 
 **Cost.** None for the product.

@@ -5,6 +5,7 @@ import static dev.switchyard.raft.host.Hosts.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.protocol.DamageException;
+import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.store.Snapshots;
 import dev.switchyard.transport.Loops;
@@ -18,6 +19,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -126,7 +129,8 @@ class LoadingTest {
             hosts.hindrances(name).preparation = loads.get(name)::join;
             hosts.start(name);
         }
-        assertElectionsEnd("a");
+        // If the assigned leader starts late, another is elected, and may hand over to it once.
+        assertElectionsEnd("a", assigned()::equals);
         String elected = hosts.status("a").leader();
         String first = ABC.stream()
                 .filter(name -> name.equals(elected) == electedFinishes)
@@ -144,7 +148,7 @@ class LoadingTest {
         hosts.append(5, 100);
         hosts.stop(leader);
         await("one is elected", () -> !leader.equals(hosts.status(slow).leader()));
-        assertElectionsEnd(slow);
+        assertElectionsEnd(slow, any -> false);
         release.complete(null);
         hosts.append(5, 100);
     }
@@ -300,11 +304,20 @@ class LoadingTest {
         hosts.assertAllHeldBy(List.of(slow, other));
     }
 
-    private void assertElectionsEnd(String name) {
-        await("one is elected", () -> hosts.status(name).leader() != null);
-        long term = hosts.status(name).term();
+    private void assertElectionsEnd(String name, Predicate<String> mayTakeOver) {
+        ReplicaStatus first = awaitElected(name);
         hosts.assertNoLeaderIsElected();
-        assertThat(hosts.status(name).term()).isEqualTo(term);
+        ReplicaStatus last = hosts.status(name);
+        boolean tookOver = mayTakeOver.test(last.leader()) && !mayTakeOver.test(first.leader());
+        assertThat(last.term()).isEqualTo(first.term() + (tookOver ? 1 : 0));
+    }
+
+    private ReplicaStatus awaitElected(String name) {
+        AtomicReference<ReplicaStatus> seen = new AtomicReference<>();
+        await(
+                "one is elected",
+                () -> seen.updateAndGet(old -> hosts.status(name)).leader() != null);
+        return seen.get();
     }
 
     private void restartUnprepared(String name) throws IOException {
