@@ -31,16 +31,20 @@ And a recomputed window's backfills must still be mended. Control ends the resto
 Each event is logged at its own tick. Steps of several seconds could have let a backfill arrive in time, and count twice.
 A restore of 150 seconds of events, on four busy cores, took 8.3 s in all, so a step takes under 55 ms. By that, an hour with its lateness takes up to 4 minutes longer, and a day up to 80.
 
-## What is left: a plain patch
+## A plain patch
 
 | Way to give back rows of two builds | Against |
 | --- | --- |
 | Keep the replaced build, and change builds at the fence's tick | Each old log changed at a commit of its own, up to 15 s apart, so the numbers would be near but not equal. A build that was patched for being stuck never reaches that tick. |
 | Archive the rows of final windows with their `as_of` | An open large window has no rows as of any one tick, and it is the one that invoices read. |
 | Have the ledger set aside all rows through one tick after each patch, and archive those | It would be exact. Guards, recomputes and shards each need a case for rows that no commit brought. Not built. |
+| **Record each build's first and last commit for each lane and log, and change builds there** | Chosen. The log alone decides what a commit covers, so it is exact, and the ledger takes ordinary commits. |
 
-So [those invoices wait for an operator](bugs/BK29-restore-reprices-patched-windows.md).
+Each cut hands the replaced builds on to the next, so control keeps no old jar. In the new cluster they run as side workers, under new ids above every restored fence. A patch ends their turns, in case one is stuck.
+A log flushes at the last of the ticks that it gets together, so the restore stops at each tick where a turn ends.
+Either all lanes get their turns or none does, since a guard would find a difference otherwise. [Then invoices wait](bugs/BK29-restore-reprices-patched-windows.md).
 
 ## Tests
 
-`ArchiveRestoreTest` compares windows, usage, events, adjustments and versions through two restores on real nodes, after directed and random histories. The simulator still has no archive.
+`ArchiveRestoreTest` compares windows, usage, events, adjustments and versions through two restores on real nodes, after directed and random histories. `RestoredTwinTest` lets the original run on beside the restored cluster, so it also compares unsealed windows and later events, with plain patches and levels, by archive and by planned move.
+Guards and caught jobs have only directed tests, and the simulator still has no archive.

@@ -1,13 +1,13 @@
-# Open: a caught jar's windows from before a move stay fit for an invoice
+# A caught jar's windows from before a move or a restore stayed fit for an invoice
 
 **Found by** a tester of the fixes, a model.
 
 **How it showed.** A job lost an addition, and was caught after a planned move, with the same jar and settings. `export` gave 5 for 1,005, where it refuses without the move.
 
-**Cause.** `LateAdditions.addOwned` and `DoubtRules.sameJobAs` know only this cluster's epochs and builds.
+**Cause.** `LateAdditions` and `DoubtRules` knew only this cluster's epochs and builds.
 
-**Fix.** None yet, and none was tried. The lead is to keep each era's builds in the backup, and to doubt the matching owners of former eras.
+**Fix.** Each era has the hashes of its builds' jars and settings, and so has an order to doubt. `EarlierAdditions` applies one cluster's rule to every era with that code.
 
-**Cost.** None.
+**Cost.** Those windows' events are gone, so they stay incomplete. A file from before cluster version 2 has no hashes, and its windows stay unmarked. An archive of 0.5 has those of each version's last build.
 
-**Test.** `LateAdditionInvoicesTest.aCaughtJarsWindowsFromBeforeAMoveAreRefused`, which is expected to fail.
+**Test.** `LateAdditionInvoicesTest.aCaughtJarsWindowsFromBeforeAMoveAreRefused`, and `RestoreTest.codeThatIsCaughtTwoRestoresLaterSpoilsOnlyItsOwnWindows`.

@@ -37,7 +37,7 @@ abstract class ArchivedCluster {
             .findFirst()
             .orElseThrow();
 
-    private static final List<String> TENANTS = List.of("acme", "globex", "initech");
+    static final List<String> TENANTS = List.of("acme", "globex", "initech");
 
     @TempDir
     Path folder;
@@ -56,9 +56,17 @@ abstract class ArchivedCluster {
     }
 
     void found(long largeS, int shards) throws IOException {
+        foundWithoutArchive(largeS, shards);
+        beginArchive();
+    }
+
+    void beginArchive() throws IOException {
+        cluster.done("retention", "--archive", archive());
+    }
+
+    void foundWithoutArchive(long largeS, int shards) throws IOException {
         cluster = TestCluster.of(3, new Settings(List.of(SMALL_S, largeS), latenessS, 1, 1, 4, 2, 1, shards))
                 .start();
-        cluster.done("retention", "--archive", archive());
         beganS = Window.containing(SMALL_S, nowS()).startS();
     }
 
@@ -86,19 +94,27 @@ abstract class ArchivedCluster {
 
     /** Returns the log time of the loss. */
     long restore() throws IOException {
+        awaitArchived();
+        Settings settings = cluster.settings();
+        long lostS = nowS();
+        cluster.close();
+        goOnIn(settings);
+        return lostS;
+    }
+
+    void awaitArchived() {
         Instant needed = Instant.ofEpochSecond(nowS() + 2 * LogArchiver.SEGMENT_S);
         TestCluster.await(
                 "the archive has it all",
                 () -> needed.isBefore(
                         Objects.requireNonNullElse(cluster.status().archivedThrough(), needed)));
-        Settings settings = cluster.settings();
-        long lostS = nowS();
-        cluster.close();
+    }
+
+    void goOnIn(Settings settings) throws IOException {
         cluster = TestCluster.awaitingRestore(settings).start();
         cluster.done("restore", archive(), "--remember", remember);
         restores++;
-        cluster.done("retention", "--archive", archive());
-        return lostS;
+        beginArchive();
     }
 
     /** By question, for all small windows through this one. */

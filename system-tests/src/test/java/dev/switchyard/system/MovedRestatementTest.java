@@ -18,6 +18,31 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("long")
 class MovedRestatementTest {
     @Test
+    void aBackfillIntoAWindowWhoseOwnerHadOtherCodeWaitsUntilAnOperatorNamesABuild(@TempDir Path folder)
+            throws IOException {
+        Window window = Window.containing(10, Instant.now().getEpochSecond() - 600);
+        Path file = folder.resolve("backup");
+        try (TestCluster old = TestCluster.of(3, Biller.SHARDED).start()) {
+            old.done("patch", "v1", "--set", "scale=10");
+            old.done("backup", file, "--close");
+        }
+        try (TestCluster fresh = TestCluster.awaitingRestore(Biller.SHARDED).start()) {
+            Biller biller = new Biller(fresh);
+            String said = fresh.run("restore", file, "--nothing-lost").exits(0).stderr();
+            biller.user().backfillNew(List.of(event("acme", start(window), 2)));
+            assertThat(biller.user().statusOf(HttpUser.usagePath("acme", 10, window.startS(), window.endS())))
+                    .isEqualTo(503);
+            assertThat(said).contains("--later-backfills");
+
+            fresh.done("deploy", "ten", "--set", "scale=10");
+            fresh.done((Object[]) said.replaceAll("(?s).*switchyard (restate .*-backfills).*", "$1")
+                    .replace("VERSION", "ten")
+                    .split(" "));
+            assertThat(biller.invoice("acme", window)).isEqualTo(" / calls 1 20");
+        }
+    }
+
+    @Test
     void aBackfillIntoAWindowThatTheOldClusterRestatedWaitsUntilAnOperatorNamesABuild(@TempDir Path folder)
             throws IOException {
         Window restated = Window.containing(10, Instant.now().getEpochSecond() - 600);

@@ -161,6 +161,22 @@ class PlannedMoveTest {
     }
 
     @Test
+    void aMoveIsNotCalledOffOnceTheNewClusterMayHaveEvents(@TempDir Path folder) throws IOException {
+        Settings settings = Settings.of(List.of(2L), 4, 1, 1, 1);
+        Path last = folder.resolve("last");
+        try (TestCluster old = TestCluster.of(3, settings).start()) {
+            old.done("backup", last, "--close");
+            try (TestCluster second = TestCluster.awaitingRestore(settings).start()) {
+                second.done("restore", last, "--nothing-lost");
+            }
+
+            assertThat(old.run("reopen").exits(1).stderr()).contains("has gone on from");
+            Files.writeString(folder.resolve("last.used"), "");
+            old.done("reopen");
+        }
+    }
+
+    @Test
     void aRestoreWithoutTheOptionUsesALastBackupUpToo(@TempDir Path folder) throws IOException {
         Settings settings = Settings.of(List.of(2L), 4, 1, 1, 1);
         Path last = folder.resolve("last");

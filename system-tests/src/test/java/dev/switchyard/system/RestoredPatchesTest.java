@@ -9,7 +9,8 @@ import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What becomes of a large window that a patch fell into, if it is open when its cluster is lost. */
 class RestoredPatchesTest extends ArchivedCluster {
@@ -26,8 +27,12 @@ class RestoredPatchesTest extends ArchivedCluster {
     }
 
     @Test
-    void theInvoiceOfAWindowThatAPlainPatchFellIntoWaitsForAnOperator() throws IOException {
-        Window small = restoreAfterAPlainPatch();
+    void theInvoiceOfAWindowWaitsForAnOperatorIfItsArchiveNeverSawTheReplacedBuild() throws IOException {
+        latenessS = 3600;
+        foundWithoutArchive(OPEN_S, 1);
+        Window small = sendAndPatch(10);
+        beginArchive();
+        restore();
         String standing = "/v1/invoice-standing?from=" + Biller.start(small) + "&to=" + Biller.end(small);
         assertThat(user().get(standing).toString()).contains("before a patch", "--abandon");
         Window large = Window.containing(OPEN_S, small.startS());
@@ -35,61 +40,65 @@ class RestoredPatchesTest extends ArchivedCluster {
         assertThat(user().get(standing).toString()).doesNotContain("before a patch");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "an archive has neither a replaced build nor its unsealed rows",
-            withExceptions = AssertionError.class)
-    void suchAWindowKeepsThePriceOfItsEarlierEvents() throws IOException {
-        String billed;
-        try {
-            Window small = restoreAfterAPlainPatch();
-            billed = awaitFinal(small).at("/totals/0/sum").asText();
-        } catch (AssertionError e) {
-            throw new IllegalStateException("the set-up failed", e);
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aWindowThatAPlainPatchFellIntoKeepsThePriceOfItsEarlierEvents(int shards) throws IOException {
+        latenessS = 3600;
+        found(OPEN_S, shards);
+        List<Window> windows = List.of(sendAndPatch(10), sendAndPatch(100), sendAndPatch(1000));
+
+        for (int round = 0; round < 2; round++) {
+            restore();
+            assertThat(windows)
+                    .map(small -> awaitFinal(small).at("/totals/0/sum").asText())
+                    .containsExactly("7", "70", "700");
         }
-        assertThat(billed).isEqualTo("7");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "a restored guard compares with its base's latest build",
-            withExceptions = AssertionError.class)
-    void aPlainPatchOfAGuardsBaseAfterItsPlanRepricesNothing() throws Exception {
-        String billed = SetUp.resultOf(() -> {
-            Window large = LargeWindow.startingIn(45, 76);
-            found(large.sizeS(), 1);
-            cluster.done("deploy", "v2");
-            Instant step = Biller.start(large).minusSeconds(SMALL_S);
-            cluster.done("ramp", "start", "v2", "--steps", "100", "--over", "2s", "--at", step);
-            TestCluster.await("the window opens", () -> {
-                new Biller(cluster).backfill(List.of(Biller.event("other", Instant.ofEpochSecond(nowS()), 1)));
-                return nowS() >= large.startS();
-            });
-            sendAndAwaitSealed();
-            TestCluster.await(
-                    "the plan completes", () -> cluster.status().ramp().phase() == Status.Phase.COMPLETE);
-            user().awaitLogTime(Biller.start(large).plusSeconds(18));
-            cluster.done("patch", "v1", "--set", "scale=10");
-
-            assertThat(restore()).as("the time of the loss").isLessThan(large.endS());
-
-            return cluster.run("export", "--from", Biller.start(large), "--to", Biller.end(large), "--wait", "8m")
-                    .exits(0)
-                    .stdout();
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPlainPatchOfAGuardsBaseAfterItsPlanRepricesNothing(boolean archivedInTime) throws IOException {
+        Window large = LargeWindow.startingIn(45, 76);
+        foundWithoutArchive(large.sizeS(), 1);
+        if (archivedInTime) {
+            beginArchive();
+        }
+        cluster.done("deploy", "v2");
+        Instant step = Biller.start(large).minusSeconds(SMALL_S);
+        cluster.done("ramp", "start", "v2", "--steps", "100", "--over", "2s", "--at", step);
+        TestCluster.await("the window opens", () -> {
+            new Biller(cluster).backfill(List.of(Biller.event("other", Instant.ofEpochSecond(nowS()), 1)));
+            return nowS() >= large.startS();
         });
+        sendAndAwaitSealed();
+        TestCluster.await("the plan completes", () -> cluster.status().ramp().phase() == Status.Phase.COMPLETE);
+        user().awaitLogTime(Biller.start(large).plusSeconds(18));
+        cluster.done("patch", "v1", "--set", "scale=10");
+
+        if (!archivedInTime) {
+            beginArchive();
+        }
+        assertThat(restore()).as("the time of the loss").isLessThan(large.endS());
+
+        if (!archivedInTime) {
+            cluster.done("restate", "--from", Biller.start(large), "--to", Biller.end(large), "--abandon");
+        }
+        String billed = cluster.run("export", "--from", Biller.start(large), "--to", Biller.end(large), "--wait", "8m")
+                .exits(0)
+                .stdout();
         assertThat(billed).contains("\"acme\",\"calls\",1,7,");
     }
 
     /** Returns a window that was final before the patch, and is not sealed. */
-    private Window restoreAfterAPlainPatch() throws IOException {
-        latenessS = 3600;
-        found(OPEN_S, 1);
+    private Window sendAndPatch(int price) {
         Window small = Window.containing(SMALL_S, nowS());
         send(small.startS());
         TestCluster.await(
                 "it has the event", () -> !awaitFinal(small).path("totals").isEmpty());
-        cluster.done("patch", "v1", "--set", "scale=10");
-        restore();
+        if (cluster.status().retention().archive() != null) {
+            awaitArchived();
+        }
+        cluster.done("patch", "v1", "--set", "scale=" + price);
         return small;
     }
 

@@ -11,6 +11,13 @@ import org.junit.jupiter.api.Test;
 /** What a restore cannot know keeps invoices incomplete, and shows in the status, until an operator has confirmed it. */
 class UnconfirmedRestoreTest extends ArchivedCluster {
     @Test
+    void theCommandOfAnEarlierReleaseMakesNoFileThatLacksWhatThisOneAdded() throws IOException {
+        found(4, 1);
+
+        assertThat(user().statusOf("/v1/backup/windows?format=4")).isEqualTo(409);
+    }
+
+    @Test
     void aFileMayLackCorrections() throws IOException {
         found(4, 1);
         Window small = sendAndAwaitSealed();
@@ -39,7 +46,12 @@ class UnconfirmedRestoreTest extends ArchivedCluster {
         Object[] export = {"export", "--from", Biller.start(window), "--to", Biller.end(window)};
         assertThat(cluster.run(export).exits(1).stderr()).contains("confirm-restore " + option);
 
+        TestCluster.await(
+                "status names it", () -> cluster.status().warnings().toString().contains(option));
         cluster.done("confirm-restore", option);
+        TestCluster.await(
+                "status is rid of it",
+                () -> !cluster.status().warnings().toString().contains(option));
         assertThat(cluster.run(export).exits(0).stdout()).contains("acme");
     }
 }

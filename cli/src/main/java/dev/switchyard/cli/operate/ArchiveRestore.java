@@ -19,6 +19,7 @@ import dev.switchyard.core.control.Past;
 import dev.switchyard.core.partition.KeySeeds;
 import dev.switchyard.core.revision.Order;
 import dev.switchyard.protocol.ClusterVersion;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.storage.objects.ObjectStores;
 import java.io.BufferedOutputStream;
@@ -34,6 +35,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** {@code switchyard restore URL}. The archive's history goes the way of any backup, and its last windows are lived through before that ends. */
 final class ArchiveRestore {
@@ -66,7 +68,7 @@ final class ArchiveRestore {
 
     /** Reads all that a restore would. */
     int check() throws IOException {
-        return withHistory(Long.MAX_VALUE, (point, file, backup) -> {
+        return withHistory(Long.MAX_VALUE, null, (point, file, backup) -> {
             RelivedControl.of(point, backup.sha256(), 1).jobs().jars().forEach(point::jar);
             for (SegmentScan scan :
                     point.scans(point.identitiesFromS(), point.throughS() - 1).values()) {
@@ -86,8 +88,8 @@ final class ArchiveRestore {
         long latestS = begun.map(
                         past -> past.ticks().get(past.ticks().size() - 1).lastS())
                 .orElse(Long.MAX_VALUE);
-        return withHistory(latestS, (point, file, backup) -> {
-            Settings own = operator.status().settings();
+        Settings own = operator.status().settings();
+        return withHistory(latestS, own.partitioner(), (point, file, backup) -> {
             String objection = backup.start().objectionTo(own);
             if (objection != null) {
                 throw Failure.refused(objection);
@@ -135,11 +137,11 @@ final class ArchiveRestore {
         }
     }
 
-    private int withHistory(long latestS, Task task) throws IOException {
+    private int withHistory(long latestS, @Nullable Partitioner fresh, Task task) throws IOException {
         ExecutorService readers = Executors.newFixedThreadPool(READS_AT_ONCE);
         Path file = Files.createTempFile("switchyard-restore", "");
         try (ObjectStore store = ObjectStores.open(url)) {
-            RestorePoint point = new RestorePoint(store, ObjectStores.readAhead(readers), latestS, rememberS);
+            RestorePoint point = new RestorePoint(store, ObjectStores.readAhead(readers), latestS, rememberS, fresh);
             writeHistory(point, file);
             return task.run(point, file, BackupFile.check(file, record -> {}));
         } catch (ArchiveException e) {

@@ -84,6 +84,12 @@ final class LastBackup {
     }
 
     void markReopened() throws IOException {
+        Cluster user = user();
+        if (user != null && !user.equals(closed)) {
+            throw Failure.refused(("the cluster %s has gone on from %s, and this one would call that time empty."
+                            + " Move back with a backup of that one. If it never accepted an event, make %s an empty file")
+                    .formatted(user.id, file, mark));
+        }
         PrivateFiles.writeJson(mark, new Use(closed, lastOpenEpoch, closed));
         IdentityTrailer.markUsed(file);
     }

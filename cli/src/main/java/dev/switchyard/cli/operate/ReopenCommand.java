@@ -1,13 +1,17 @@
 package dev.switchyard.cli.operate;
 
 import dev.switchyard.cli.Failure;
+import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.backup.BackupRecord.Start;
 import dev.switchyard.core.control.Command.LastBackups;
 import dev.switchyard.core.control.Command.Reopen;
 import dev.switchyard.core.control.Outcome;
+import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.ClusterVersion;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -43,6 +47,11 @@ public final class ReopenCommand extends ClusterCommand {
             throw Failure.refused("--nothing-lost would still believe " + String.join(" and ", files)
                     + "; run this where that is, or delete it and its copies, and add --backup-deleted");
         }
+        if (!backupDeleted && mayHaveUnlistedBackup(api)) {
+            throw Failure.refused(
+                    "the cluster was closed before `upgrade finalize`, so it does not know where its last backup lies."
+                            + " --nothing-lost would still believe that; delete it and its copies, and add --backup-deleted");
+        }
         for (Path file : here) {
             new LastBackup(file, api.get("/v1/backup", Start.class)).markReopened();
         }
@@ -51,5 +60,23 @@ public final class ReopenCommand extends ClusterCommand {
         out.note("Its earlier backups lack what it takes from now on, so restore no copy of them with --nothing-lost."
                 + " If it awaits a restore, it does not know the old cluster's identities until then.");
         return print(outcome);
+    }
+
+    private static boolean mayHaveUnlistedBackup(ClusterApi api) {
+        try {
+            Routing routing =
+                    api.get("/v1/backup", Start.class).history().newest().routing();
+            boolean closedAtFirstVersion = false;
+            for (Epoch epoch : routing.epochs()) {
+                closedAtFirstVersion =
+                        epoch.closed() && (closedAtFirstVersion || epoch.clusterVersion() < ClusterVersion.SECOND);
+            }
+            return closedAtFirstVersion && !routing.neverOpened();
+        } catch (ApiException e) {
+            if (e.status() == HttpURLConnection.HTTP_CONFLICT) {
+                return false; // It awaits a restore.
+            }
+            throw e;
+        }
     }
 }

@@ -25,6 +25,7 @@ import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Json;
@@ -178,6 +179,33 @@ class BackupCommandsTest {
         assertThat(run("backup", dir.resolve("last"), "--close")).isOne();
         assertThat(said.toString()).contains("`restate`", "--allow-incomplete");
         assertThat(dir.resolve("last")).doesNotExist();
+    }
+
+    @Test
+    void aClusterThatWasClosedAtTheFirstVersionReopensOnlyOnceItsLastBackupIsDeleted() {
+        Routing closed = Timeline.founding("v1", false)
+                .withTick(nowS)
+                .withClosed(true, SETTINGS)
+                .routing();
+        History history = new History(List.of(new Era(nowS, closed, Map.of("v1", nowS), 0)), 1, Map.of(), 0, 1);
+        node.removeContext("/v1/backup");
+        node.createContext(
+                "/v1/backup",
+                call -> reply(call, 200, new Start("cluster", SETTINGS, Retention.defaults(SETTINGS), history)));
+        node.removeContext("/v1/status");
+        node.createContext(
+                "/v1/status",
+                call -> reply(
+                        call,
+                        200,
+                        Map.of("cluster_version", 1, "nodes", List.of(), "versions", List.of(), "revision", 1)));
+        PrintWriter out = new PrintWriter(said);
+
+        assertThat(Switchyard.run(out, out, "reopen", "--dir", dir.toString())).isOne();
+        assertThat(said.toString()).contains("--backup-deleted");
+        assertThat(Switchyard.run(out, out, "reopen", "--dir", dir.toString(), "--backup-deleted"))
+                .as(said::toString)
+                .isZero();
     }
 
     @Test

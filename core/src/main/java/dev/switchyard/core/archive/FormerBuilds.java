@@ -2,6 +2,7 @@ package dev.switchyard.core.archive;
 
 import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.Jobs;
+import dev.switchyard.core.control.Turn;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
@@ -39,6 +40,7 @@ final class FormerBuilds {
         }
         Map<String, Build> kept = new TreeMap<>(jobs.keptBuilds());
         List<String> oldestFirst = kept.entrySet().stream()
+                .filter(each -> !Turn.isKeptId(each.getKey()))
                 .sorted(Comparator.comparingLong(
                         each -> Build.revision(each.getValue().id())))
                 .map(Map.Entry::getKey)

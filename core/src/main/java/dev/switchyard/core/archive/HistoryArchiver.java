@@ -3,6 +3,7 @@ package dev.switchyard.core.archive;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.KeptWindows;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Json;
@@ -42,6 +43,7 @@ public final class HistoryArchiver {
     private final ArchivedHistory archive;
     private final Source source;
     private final Set<String> storedJars = new HashSet<>();
+    private List<Build> builds = List.of();
     private long pages;
     private HistoryPage last = HistoryPage.NONE;
     private long cuts;
@@ -60,7 +62,9 @@ public final class HistoryArchiver {
     private void goOnFromStored() {
         deletedCuts = archive.cuts.oldest().orElse(0);
         cuts = archive.cuts.newest().orElse(-1) + 1;
-        throughS = cuts == 0 ? 0 : archive.cut(cuts - 1).cut().timeline().timeS();
+        ClusterCut newest = cuts == 0 ? null : archive.cut(cuts - 1).cut();
+        throughS = newest == null ? 0 : newest.timeline().timeS();
+        builds = newest == null ? List.of() : newest.builds();
         pages = archive.pages.newest().orElse(-1) + 1;
         last = pages == 0 ? HistoryPage.NONE : archive.page(pages - 1);
         requireFirstPage();
@@ -85,6 +89,7 @@ public final class HistoryArchiver {
         if (cut == null) {
             return;
         }
+        cut = cut.after(builds);
         owner.require(store);
         for (String jar : cut.jobs().jars()) {
             if (storedJars.add(jar) && !archive.jars.has(jar)) {
@@ -93,6 +98,7 @@ public final class HistoryArchiver {
         }
         if (copyPage(cut.start()) && archive.create(new ArchivedHistory.Stored(cuts, pages, cut, source.kept()))) {
             throughS = cut.timeline().timeS();
+            builds = cut.builds();
             sweep(cut);
         } else {
             goOnFromStored();

@@ -7,10 +7,10 @@ import dev.switchyard.core.control.Jobs;
 import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.Ramp;
 import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.control.Turn;
 import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.revision.Recompute;
 import dev.switchyard.core.timeline.Epoch;
-import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.LevelMeters;
@@ -18,11 +18,9 @@ import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
-import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
@@ -78,9 +76,10 @@ public final class RelivedControl {
         LongUnaryOperator renumbered = number -> ownEpochs
                 + 1
                 + kept.stream().filter(epoch -> epoch.number() < number).count();
-        List<Epoch> epochs = kept.stream()
-                .map(epoch -> relived(epoch, old, point.settings(), point.relivedFromS(), renumbered, wanted))
-                .toList();
+        PatchedWindows patched = point.patchedWindows();
+        RelivedEpochs relived = new RelivedEpochs(
+                old, point.relivedFromS(), renumbered, wanted, patched.owners(), patched.spoiltGuards());
+        List<Epoch> epochs = kept.stream().map(relived::of).toList();
         // Only if a log was behind can a version that has retired have windows that the backup lacks.
         Set<String> needed = old.epochs().stream()
                 .flatMap(epoch -> epoch.lanes().stream())
@@ -104,7 +103,8 @@ public final class RelivedControl {
                 new Past(
                         backup,
                         point.timeline().ticksBetween(point.firstTickS(), point.throughS()),
-                        point.firstTickS()),
+                        point.firstTickS(),
+                        point.turns().stream().map(relived::of).toList()),
                 new Jobs(
                         jobs.revision(),
                         versions,
@@ -118,7 +118,7 @@ public final class RelivedControl {
     }
 
     /**
-     * The patched build will differ in the guard's unsealed windows, on events that the lost cluster had found right. So that
+     * Without turns, the patched build will differ in the guard's unsealed windows, on events that the lost cluster had found right. So that
      * guard is parted from its ramp: it gives those windows the base's rows, and rolls nothing back.
      */
     private static boolean isPatchedSinceItEnded(Ramp ramp, Routing old) {
@@ -165,54 +165,7 @@ public final class RelivedControl {
                         && lastOrder.number() > era.routing().newestNumber());
     }
 
-    /**
-     * Each version's newest build computes all that is lived through, so no recompute is ordered again. Fences stay, since they
-     * tell a guard that its candidate has been patched.
-     */
-    static Epoch relived(
-            Epoch epoch,
-            Routing old,
-            Settings settings,
-            long relivedFromS,
-            LongUnaryOperator renumbered,
-            Predicate<LevelMeters> wanted) {
-        GuardTerms guard = epoch.guard();
-        LedgerOrder given = epoch.order();
-        long lastEndS = epoch.number() == old.newestNumber()
-                ? Long.MAX_VALUE
-                : Window.containing(
-                                settings.largestS(),
-                                old.epochs().get((int) epoch.number()).effectiveFromS() - 1)
-                        .endS();
-        boolean waived = guard != null
-                && old.epochs().stream()
-                        .skip(epoch.number() - 1)
-                        .map(Epoch::order)
-                        .anyMatch(order -> order != null && order.waives(guard, lastEndS));
-        return new Epoch(
-                renumbered.applyAsLong(epoch.number()),
-                epoch.effectiveFromS(),
-                epoch.owners(),
-                epoch.number() >= old.at(relivedFromS).number() ? epoch.shadows() : Map.of(),
-                guard == null || waived ? null : guard.withNumber(renumbered.applyAsLong(guard.number())),
-                given != null && given.kind() == LedgerOrder.Kind.FENCE ? given : null,
-                null,
-                epoch.raisedVersion(),
-                false,
-                Optional.ofNullable(epoch.levels())
-                        .filter(wanted)
-                        .map(levels -> relived(levels, relivedFromS))
-                        .orElse(null),
-                null);
-    }
-
-    /** The build that computes a window's rows must also say which levels it has. */
-    private static LevelMeters relived(LevelMeters levels, long relivedFromS) {
-        return new LevelMeters(
-                levels.version(), levels.build(), Math.min(levels.fromS(), relivedFromS), levels.sources());
-    }
-
-    /** By the ids that a restored ledger's heads name. */
+    /** By the ids that a restored ledger's heads and the turns name. */
     private static Map<String, Build> buildsOfHeads(RestorePoint point) {
         Map<String, Build> old = point.jobs().keptBuilds();
         List<Era> eras = point.start().history().eras();
@@ -222,6 +175,7 @@ public final class RelivedControl {
                     .filter(id -> id.startsWith(Build.lastId(version.name())))
                     .forEach(id -> kept.computeIfAbsent(id, old::get));
         }
+        point.turns().forEach(turn -> kept.put(Turn.keptId(turn.build()), point.buildOf(turn)));
         for (Era era : eras) {
             boolean own = era.equals(eras.get(eras.size() - 1));
             era.heads()

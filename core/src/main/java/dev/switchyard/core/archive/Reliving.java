@@ -21,11 +21,16 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Takes a new cluster's logs through the end of an archive: ticks, the events of unsealed windows, and the identities of all others.
@@ -92,11 +97,27 @@ public final class Reliving {
         long fromS = Math.max(firstS, fedThroughS);
         List<OldLog> old = new ArrayList<>();
         point.scans(fromS, point.throughS() - 1).forEach((log, scan) -> old.add(new OldLog(log, scan, fromS)));
+        NavigableSet<Long> turnEndsS = point.turns().stream()
+                .flatMap(turn -> turn.throughS().stream())
+                .filter(endS -> endS >= fromS)
+                .collect(Collectors.toCollection(TreeSet::new));
         for (long nextS = nextS(old); nextS < point.throughS(); nextS = nextS(old)) {
+            stopAtEach(turnEndsS.headSet(nextS, true));
             step(old, nextS);
             progress.accept(nextS);
         }
+        stopAtEach(turnEndsS);
         logs.feedTicksThrough(point.throughS());
+    }
+
+    /** A log flushes at the last of the ticks that it gets together, which would leave a build's last events to the next. */
+    private void stopAtEach(Set<Long> ticksS) {
+        for (long tickS : ticksS) {
+            logs.feedTicksThrough(tickS);
+            IntStream.range(0, partitioner.logs()).forEach(log -> logs.send(log, tickS, Bytes.EMPTY));
+            logs.await();
+        }
+        ticksS.clear();
     }
 
     private static long nextS(List<OldLog> old) {

@@ -8,6 +8,7 @@ import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.KeptWindows;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.control.Jobs;
+import dev.switchyard.core.control.Turn;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.partition.Backfill;
@@ -17,8 +18,11 @@ import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
@@ -28,6 +32,7 @@ import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -57,12 +62,24 @@ public final class RestorePoint {
     /** It is a part of the backup, so a restore cannot go on with another than it began with. */
     private final Retention retention;
 
+    private final BuildTurns buildTurns;
+
+    /** Null if the patches in the unsealed windows cannot be repeated. */
+    private final @Nullable List<Turn> turns;
+
+    /** For a cluster with the logs that the lost one was founded with. */
+    public RestorePoint(ObjectStore store, ReadAhead readAhead, long latestS, long mostRememberS) {
+        this(store, readAhead, latestS, mostRememberS, null);
+    }
+
     /**
      * @param latestS for a restore that has begun, its {@link #throughS}
      * @param mostRememberS older identities are left behind, even if the lost cluster had them
+     * @param fresh the new cluster's
      */
-    public RestorePoint(ObjectStore store, ReadAhead readAhead, long latestS, long mostRememberS) {
-        this(store, ArchiveOwner.of(store), readAhead, latestS, mostRememberS);
+    public RestorePoint(
+            ObjectStore store, ReadAhead readAhead, long latestS, long mostRememberS, @Nullable Partitioner fresh) {
+        this(store, ArchiveOwner.of(store), readAhead, latestS, mostRememberS, fresh);
         if (wholeFromS() > firstTickS()) {
             throw ArchiveException.lasting(
                     "the windows from %s on were not sealed, and %s has only the events from %s on"
@@ -100,7 +117,7 @@ public final class RestorePoint {
     /** A restore would read nothing that was logged before this time. It is 0 while that cannot be known. */
     public static long neededFromS(ObjectStore store) {
         try {
-            return new RestorePoint(store, ArchiveOwner.of(store), ReadAhead.NONE, Long.MAX_VALUE, Long.MAX_VALUE)
+            return new RestorePoint(store, ArchiveOwner.of(store), ReadAhead.NONE, Long.MAX_VALUE, Long.MAX_VALUE, null)
                     .identitiesFromS();
         } catch (ArchiveException e) {
             return 0;
@@ -108,8 +125,12 @@ public final class RestorePoint {
     }
 
     private RestorePoint(
-            ObjectStore store, @Nullable ArchiveOwner found, ReadAhead readAhead, long latestS, long mostRememberS) {
-
+            ObjectStore store,
+            @Nullable ArchiveOwner found,
+            ReadAhead readAhead,
+            long latestS,
+            long mostRememberS,
+            @Nullable Partitioner fresh) {
         if (found == null) {
             throw ArchiveException.lasting("there is no archive in " + store.locate(""));
         }
@@ -138,6 +159,31 @@ public final class RestorePoint {
                         .servedBeforeS(log.getValue(), retention.rememberS(), byControlS))
                 .reduce(byControlS, Math::min);
         backup = archive.cut(archive.newestCutFor(throughS).orElseThrow(tooYoung));
+        buildTurns = new BuildTurns(
+                this,
+                List.of(backup.cut(), newest),
+                Objects.requireNonNullElse(fresh, settings().partitioner()));
+        boolean recorded = newest.stints() != null
+                && timeline().routing().at(relivedFromS()).clusterVersion() >= ClusterVersion.SECOND;
+        turns = recorded ? buildTurns.turns().orElse(null) : null;
+    }
+
+    List<Turn> turns() {
+        return Objects.requireNonNullElse(turns, List.of());
+    }
+
+    Build buildOf(Turn turn) {
+        return buildTurns.build(turn.build());
+    }
+
+    /** The patches that no turn repeats. */
+    PatchedWindows patchedWindows() {
+        return turns != null
+                ? new PatchedWindows(this, Map.of())
+                : PatchedWindows.of(
+                        this,
+                        buildTurns.patchedAtS(),
+                        backup.cut().start().history().eras());
     }
 
     /** It has every event that was accepted before this log time. */
@@ -272,11 +318,8 @@ public final class RestorePoint {
                 .flatMap(each -> each.unfinished().flaws().stream())
                 .distinct()
                 .toList();
-        long restoredS = old.history().eras().stream()
-                .flatMap(era -> Stream.ofNullable(era.restoredAtS()))
-                .reduce(0L, Math::max);
-        List<Order> orders = Stream.concat(
-                        old.unfinished().orders().stream(), PatchedWindows.orders(this, restoredS).stream())
+
+        List<Order> orders = Stream.concat(old.unfinished().orders().stream(), patchedWindows().orders().stream())
                 .toList();
         Unfinished unfinished = new Unfinished(orders, flaws, old.unfinished().confirmed());
         return new BackupRecord.Start(

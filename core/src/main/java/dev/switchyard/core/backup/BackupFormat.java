@@ -9,6 +9,7 @@ import dev.switchyard.core.backup.BackupRecord.Sealed;
 import dev.switchyard.core.backup.BackupRecord.Start;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
@@ -26,7 +27,10 @@ public final class BackupFormat {
     public static final int PAGE_BYTES = 2 << 20;
 
     /** The second added adjustments, and the third an era's holds and corrections, the logs that are ahead, what is unfinished and whether late events are left. The fourth added lost corrections, waiting backfills and whether the cluster was closed. */
-    public static final int FORMAT = 4;
+    private static final int FILE_FORMAT = 4;
+
+    /** What a command says that it knows. It writes a file's first record itself, and would drop what the second cluster version added. */
+    public static final int FORMAT = 5;
 
     private static final byte[] MAGIC = "switchyard backup\n".getBytes(UTF_8);
     static final int PREAMBLE_BYTES = MAGIC.length + 1;
@@ -40,8 +44,12 @@ public final class BackupFormat {
 
     private BackupFormat() {}
 
+    public static int neededAt(int clusterVersion) {
+        return clusterVersion < ClusterVersion.SECOND ? FILE_FORMAT : FORMAT;
+    }
+
     public static Bytes preamble() {
-        return new Encoder().putRaw(Bytes.of(MAGIC)).putByte(FORMAT).bytes();
+        return new Encoder().putRaw(Bytes.of(MAGIC)).putByte(FILE_FORMAT).bytes();
     }
 
     static void checkPreamble(Bytes bytes) {
@@ -50,7 +58,7 @@ public final class BackupFormat {
         }
         Decoder in = new Decoder(bytes);
         in.skip(MAGIC.length);
-        in.expectFormat(Math.max(1, Math.min(FORMAT, bytes.array()[in.position()])), "the backup");
+        in.expectFormat(Math.max(1, Math.min(FILE_FORMAT, bytes.array()[in.position()])), "the backup");
     }
 
     public static void writeFrame(BackupRecord record, Encoder out) {

@@ -1,5 +1,8 @@
 package dev.switchyard.core.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.switchyard.core.timeline.Timeline;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,12 +14,23 @@ import org.jspecify.annotations.Nullable;
  * @param backup the SHA-256 of the history that belongs with it
  * @param ticks the lost cluster's; none after a restore from a file
  * @param fedThroughS the logs get no later tick for now
+ * @param turns in those ticks
  */
-public record Past(String backup, List<Timeline.Run> ticks, long fedThroughS) {
+public record Past(
+        String backup,
+        List<Timeline.Run> ticks,
+        long fedThroughS,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Turn> turns) {
     /** In the place of a time, once the logs follow the present. */
     public static final long ALL = Long.MAX_VALUE;
 
     static final Past NONE = new Past("", List.of(), ALL);
+
+    public Past(String backup, List<Timeline.Run> ticks, long fedThroughS) {
+        this(backup, ticks, fedThroughS, List.of());
+    }
 
     /** The ticks and epochs that the logs and the ledger may have. */
     public static Timeline fed(Timeline known, @Nullable Past past) {

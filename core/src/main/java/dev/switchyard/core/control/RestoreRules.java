@@ -8,10 +8,16 @@ import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.ClusterVersion;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Gives a cluster that awaits a restore its {@link Past}. */
@@ -71,8 +77,8 @@ final class RestoreRules {
             if (state.timeline.routing().clusterVersion() < own.clusterVersion()) {
                 state.timeline = state.timeline.withClusterVersion(own.clusterVersion(), state.settings);
             }
-            adopt(command.jobs());
-            state.config = state.config.withPast(past);
+            List<Turn> turns = adopt(command.jobs(), past.turns());
+            state.config = state.config.withPast(new Past(past.backup(), past.ticks(), past.fedThroughS(), turns));
             state.note(
                     actor,
                     "restore",
@@ -90,42 +96,72 @@ final class RestoreRules {
                 .toList();
     }
 
-    /** Where a name is taken, workers may still run its other build, whose commits must not count. */
-    private void adopt(Jobs old) {
+    /** Returns the turns, with the ids that their builds have here. */
+    private List<Turn> adopt(Jobs old, List<Turn> oldTurns) {
         Map<String, JobVersion> versions = new LinkedHashMap<>();
         state.config.versions().forEach(version -> versions.put(version.name(), version));
         Map<String, WorkerReport.Stuck> lateUses = new TreeMap<>(old.lateUses());
-        long revision = Math.max(old.revision(), state.config.revision()) + 1;
+        Map<String, Build> kept = new TreeMap<>(old.keptBuilds());
+        Map<String, String> ids = new HashMap<>();
+        long firstRevision = Math.max(old.revision(), state.config.revision()) + 1;
         for (JobVersion version : old.versions()) {
-            JobVersion taken = versions.put(version.name(), version);
-            if (taken != null && !taken.build().equals(version.build())) {
-                Build build = new Build(
-                        Build.id(version.name(), revision),
-                        version.build().jarSha256(),
-                        version.build().settings());
-                versions.put(version.name(), new JobVersion(version.name(), build, version.stage(), null));
+            String name = version.name();
+            JobVersion taken = versions.put(name, version);
+            List<Build> builds = oldTurns.stream()
+                    .map(Turn::build)
+                    .distinct()
+                    .filter(id -> Build.versionOf(id).equals(name))
+                    .sorted(Comparator.comparingLong(Build::revision))
+                    .map(id -> Objects.requireNonNull(kept.remove(Turn.keptId(id))))
+                    .collect(Collectors.toCollection(ArrayList::new));
+            builds.add(version.build());
+            // The lost cluster has fenced the former builds under their own ids.
+            boolean renamed =
+                    builds.size() > 1 || (taken != null && !taken.build().equals(version.build()));
+            JobVersion adopted = null;
+            for (int i = 0; i < builds.size(); i++) {
+                Build was = builds.get(i);
+                Build build =
+                        renamed ? new Build(Build.id(name, firstRevision + i), was.jarSha256(), was.settings()) : was;
+                ids.put(was.id(), build.id());
                 // It is the same code, so if it was caught, it must not run under its new id either.
-                WorkerReport.Stuck caught = lateUses.get(version.build().id());
-                if (caught != null) {
-                    lateUses.put(build.id(), caught);
+                lateUses.computeIfAbsent(build.id(), id -> old.lateUses().get(was.id()));
+                if (adopted != null) {
+                    kept.put(Turn.keptId(adopted.build().id()), adopted.build());
                 }
-                Epoch last = state.timeline.routing().newest();
-                state.timeline = state.timeline.withEpoch(
-                        last.owners(),
-                        last.shadows(),
-                        last.guard(),
-                        LedgerOrder.fence(version.name(), 0, build.id()),
-                        state.settings);
-                // A restatement's levels are found by its build's id.
-                state.timeline
-                        .routing()
-                        .newestLevelsOf(version.name())
-                        .map(levels -> new LevelMeters(version.name(), build.id(), state.timeS(), levels.sources()))
-                        .ifPresent(levels -> state.timeline = state.timeline.withLevels(levels, state.settings));
+                adopted = adopted == null
+                        ? new JobVersion(name, build, version.stage(), null)
+                        : adopted.running(build, ClusterVersion.SECOND).at(version.stage());
+                versions.put(name, adopted);
+            }
+            if (renamed) {
+                takeName(Build.id(name, firstRevision), Objects.requireNonNull(adopted));
             }
         }
         state.config = state.config.with(
-                new Jobs(revision, List.copyOf(versions.values()), old.ramp(), lateUses, old.keptBuilds()));
+                new Jobs(firstRevision + oldTurns.size(), List.copyOf(versions.values()), old.ramp(), lateUses, kept));
+        UnaryOperator<String> here = id -> Objects.requireNonNull(ids.get(id));
+        return oldTurns.stream()
+                .map(turn ->
+                        new Turn(turn.lane(), here.apply(turn.build()), turn.throughS(), here.apply(turn.successor())))
+                .toList();
+    }
+
+    /** Workers may still run this cluster's own build of that name, whose commits must not count. */
+    private void takeName(String oldestBuild, JobVersion version) {
+        Epoch last = state.timeline.routing().newest();
+        state.timeline = state.timeline.withEpoch(
+                last.owners(),
+                last.shadows(),
+                last.guard(),
+                LedgerOrder.fence(version.name(), 0, oldestBuild),
+                state.settings);
+        // A restatement's levels are found by its build's id.
+        state.timeline
+                .routing()
+                .newestLevelsOf(version.name())
+                .map(levels -> new LevelMeters(version.name(), version.build().id(), state.timeS(), levels.sources()))
+                .ifPresent(levels -> state.timeline = state.timeline.withLevels(levels, state.settings));
     }
 
     /** The version's present build has computed all its unsealed windows. With no hold, the order concerns only their backfills. */
@@ -151,7 +187,7 @@ final class RestoreRules {
     private Outcome feedTicks(long throughS) {
         Past past = begun();
         if (throughS > past.fedThroughS()) {
-            state.config = state.config.withPast(new Past(past.backup(), past.ticks(), throughS));
+            state.config = state.config.withPast(new Past(past.backup(), past.ticks(), throughS, past.turns()));
         }
         return Outcome.done("the logs get those ticks", Map.of());
     }

@@ -11,6 +11,14 @@ public interface FeedHost {
     @Nullable
     Worker want(Lane lane);
 
+    /** @param throughS the tick of the last commit that the worker may make */
+    record Shift(@Nullable Worker worker, long throughS) {}
+
+    /** Who makes the lane's commits after that tick. Only after a restore is that another than the lane's worker. */
+    default Shift shiftAfter(long cursorS, Lane lane) {
+        return new Shift(want(lane), Long.MAX_VALUE);
+    }
+
     /** Records, or with null clears, the event that a lane cannot get past. */
     void setStuck(Lane lane, WorkerReport.@Nullable Stuck stuck);
 

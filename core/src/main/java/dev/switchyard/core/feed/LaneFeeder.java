@@ -24,6 +24,7 @@ final class LaneFeeder implements Feed.Sink {
     private @Nullable Handover handover;
     private long retryAtMs = Long.MIN_VALUE;
     private long computedS;
+    private long throughS = Long.MAX_VALUE;
     private boolean hasReplayed;
     /** The tick after which the job got stuck, or -1. */
     private long stuckAfterS = -1;
@@ -47,7 +48,14 @@ final class LaneFeeder implements Feed.Sink {
             feed = null;
             retryAtMs = host.nowMs() + REJECTED_RETRY_MS;
         }
-        Worker ready = host.want(lane);
+        FeedHost.Shift shift = host.shiftAfter(cursorS, lane);
+        if (shift.throughS() != throughS) {
+            close();
+            feed = null;
+            worker = null;
+            throughS = shift.throughS();
+        }
+        Worker ready = shift.worker();
         if (ready != null && (!ready.equals(worker) || (feed == null && host.nowMs() >= retryAtMs))) {
             start(ready, cursorS);
         } else if (feed != null) {
@@ -117,6 +125,9 @@ final class LaneFeeder implements Feed.Sink {
         }
         host.offer(chunk);
         computedS = chunk.toS();
+        if (feed != null && chunk.last() && computedS >= throughS) {
+            feed.close(); // It stays, so that no run starts before the ledger has answered.
+        }
         if (computedS > stuckAfterS) {
             clearStuck();
         }

@@ -13,6 +13,7 @@ import dev.switchyard.core.ledger.reply.LedgerVitals;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.Stint;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.ledger.reply.WindowScan;
@@ -54,6 +55,7 @@ import org.jspecify.annotations.Nullable;
 /** The questions that the ledger answers. Use it on the ledger's thread, before the next entry is applied. */
 public final class LedgerReads {
     private static final int RECENT_WINDOWS = 40;
+    private static final int MOST_FLAWS_NAMED = 5;
 
     /** How many flushes a partition may be ahead of the slowest while the ledger is full. Each pause costs a replay of one. */
     private static final int LEAD_FLUSHES = 4;
@@ -266,7 +268,15 @@ public final class LedgerReads {
         List<Head> stored = Stream.concat(
                         eras.stream().flatMap(era -> era.heads().map(era::afterRestore)), revisions.heads().stream())
                 .toList();
-        return Stream.concat(owners.map(owner -> AbsentOwners.fitForHandOver(owner, stored, settings)), stored.stream())
+        List<Head> withOtherCode =
+                eras.stream().flatMap(era -> era.ownersLeftBehind(settings)).toList();
+        List<Head> later =
+                Stream.concat(withOtherCode.stream(), stored.stream()).toList();
+        return Stream.concat(
+                        owners.filter(owner ->
+                                        Head.of(owner.target(), withOtherCode).isEmpty())
+                                .map(owner -> AbsentOwners.fitForHandOver(owner, later, settings)),
+                        later.stream())
                 .toList();
     }
 
@@ -320,6 +330,11 @@ public final class LedgerReads {
     /** See {@link Restoration#inheritedThroughS}. Empty while a restore is awaited. */
     public Optional<Long> inheritedThroughS() {
         return restoration.isAwaited() ? Optional.empty() : Optional.of(restoration.inheritedThroughS());
+    }
+
+    /** Of the logs whose rows this group holds. */
+    public List<Stint> stints() {
+        return book.stints.recent();
     }
 
     public RestoreProgress restoreProgress() {
@@ -443,7 +458,15 @@ public final class LedgerReads {
                 vitals.ignoredCommits(),
                 vitals.refusedCommits(),
                 vitals.memory(),
-                openDoubt());
+                openDoubt(),
+                revisions.unfinished().flaws().stream()
+                        .filter(flaw -> flaw.awaitsWord()
+                                || (!flaw.inherited()
+                                        && flaw.cells().any()
+                                        && flaw.cells().span().endS() > progress.timeS() - Flaw.LOG_KEPT_S))
+                        .limit(MOST_FLAWS_NAMED)
+                        .map(Flaw::describe)
+                        .toList());
     }
 
     private @Nullable String openDoubt() {

@@ -165,6 +165,7 @@ public final class LedgerState {
                 guarding.addEpoch(epoch);
                 revisions.addEpoch(epoch);
                 noteDoubt(epoch.order());
+                restoration.doubtEarlierClusters(epoch.order(), archive, revisions);
                 revisions.lateStarts().patchIn(epoch.number()).ifPresent(this::noteEarlierCommits);
             }
         }

@@ -59,6 +59,7 @@ final class Replacements {
             case REPLACE -> beginReplacing(order);
             case RELEASE -> release(version);
             case WAIVE -> guarded.waive(version);
+            case REPLACED -> {}
             case FENCE -> fence(order);
             case DOUBT -> fence(LedgerOrder.fence(version, order.atS(), Build.idAfter(version, order.build())));
         }

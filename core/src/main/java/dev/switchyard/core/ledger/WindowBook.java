@@ -50,6 +50,7 @@ final class WindowBook {
     private final Restoration restoration;
     private final RowSpace space;
     private final Traffic traffic;
+    final Stints stints;
     private final TreeMap<Window, LiveWindow> live = new TreeMap<>();
 
     private long position;
@@ -61,6 +62,7 @@ final class WindowBook {
         this.archive = archive;
         this.restoration = restoration;
         traffic = new Traffic(settings, progress);
+        stints = new Stints(settings, progress);
     }
 
     void add(Window window, Commit commit, Share rows) {
@@ -183,6 +185,7 @@ final class WindowBook {
 
     void count(Commit chunk) {
         traffic.count(chunk);
+        stints.add(chunk);
     }
 
     long[] traffic() {
@@ -339,6 +342,7 @@ final class WindowBook {
         Encoder out = new Encoder().putVarint(position).putVarint(live.size());
         archive.write(out);
         traffic.write(out);
+        stints.write(out);
         frames.accept(out.bytes());
         for (LiveWindow each : live.values()) {
             Encoder frame = new Encoder();
@@ -355,6 +359,7 @@ final class WindowBook {
         int windows = in.getInt();
         archive.read(in);
         traffic.read(in, old);
+        stints.read(in);
         for (int i = 0; i < windows; i++) {
             LiveWindow each = LiveWindow.read(
                     new Decoder(frames.get()),

@@ -21,7 +21,9 @@ public final class DefinedLevels {
         changes = routing.epochs().stream()
                 .dropWhile(epoch -> epoch.levels() == null)
                 .filter(epoch -> epoch.levels() != null
-                        || (epoch.order() != null && epoch.order().kind() == LedgerOrder.Kind.REPLACE))
+                        || (epoch.order() != null
+                                && (epoch.order().kind() == LedgerOrder.Kind.REPLACE
+                                        || epoch.order().kind() == LedgerOrder.Kind.REPLACED)))
                 .toList();
     }
 

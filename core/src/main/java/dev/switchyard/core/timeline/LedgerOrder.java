@@ -104,7 +104,9 @@ public record LedgerOrder(
         /** Take no more commits from its builds before {@code build}. */
         FENCE,
         /** Take no more from {@code build}, and call all incomplete that it may have computed after {@code replayAfterS}. */
-        DOUBT
+        DOUBT,
+        /** Nothing: it notes a lost cluster's {@link #REPLACE}, which has decided its windows' levels. */
+        REPLACED
     }
 
     public static LedgerOrder doubt(String version, long atS, String build, long sinceS) {

@@ -9,9 +9,11 @@ import dev.switchyard.core.backup.KeptWindows;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Jobs;
 import dev.switchyard.core.control.Past;
+import dev.switchyard.core.ledger.reply.Stint;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.control.ControlPlane;
@@ -21,6 +23,7 @@ import dev.switchyard.server.ledger.BackupRoutes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +42,9 @@ public final class HistoryCopy implements Copy {
                 return null;
             }
             BackupRoutes.Standing ledger = backups.standing().join();
+            List<Stint> stints = ledger.start().history().newest().routing().clusterVersion() < ClusterVersion.SECOND
+                    ? null
+                    : backups.stints().join();
             Jobs jobs = control.jobs();
             Timeline timeline = control.timeline();
             // Else a restore would have a build that was caught, and not the flaws that this leaves.
@@ -47,7 +53,8 @@ public final class HistoryCopy implements Copy {
                     .anyMatch(epoch -> epoch.order() != null && epoch.order().kind() == LedgerOrder.Kind.DOUBT);
             return lacksDoubt
                     ? null
-                    : new ClusterCut(ledger.start(), ledger.recorded(), ledger.inheritedThroughS(), timeline, jobs);
+                    : ClusterCut.of(
+                            ledger.start(), ledger.recorded(), ledger.inheritedThroughS(), timeline, jobs, stints);
         }
 
         @Override

@@ -15,6 +15,7 @@ import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.ledger.reply.Stint;
 import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.Revise;
@@ -82,6 +83,10 @@ public final class BackupRoutes {
                                                 cut.unfinished()),
                                         cut.cursors(),
                                         charter.awaitsRestore() ? Math.max(0, inheritedS.orElseThrow()) : 0)));
+    }
+
+    public CompletableFuture<List<Stint>> stints() {
+        return ledger.stints();
     }
 
     private static History required(Optional<History> found) {
@@ -211,7 +216,8 @@ public final class BackupRoutes {
 
     /** An older command leaves out what it does not know, and calls its file whole. All of them ask for windows. */
     private CompletableFuture<Response> windows(Request request, RowReads reads) {
-        if (request.number("format", 0, Integer.MAX_VALUE, 0) < BackupFormat.FORMAT) {
+        if (request.number("format", 0, Integer.MAX_VALUE, 0)
+                < BackupFormat.neededAt(link.timeline().routing().clusterVersion())) {
             throw new Problem(
                     409,
                     "this backup command is older than the cluster, and could leave part of its history out; upgrade it");

@@ -68,6 +68,7 @@ public final class LedgerQuestions {
                 peerPort,
                 LedgerWire.INHERITED,
                 in -> json(reads -> reads.inheritedThroughS().stream().toList()));
+        serve(peerPort, LedgerWire.STINTS, in -> json(LedgerReads::stints));
         serve(peerPort, LedgerWire.BACKUP_FRAMES, in -> backupFrames(in.getVarint(), in.getVarint()));
         serve(
                 peerPort,

@@ -32,6 +32,9 @@ final class LedgerWire {
 
     static final int INHERITED = 88;
 
+    /** It needs the second cluster version. */
+    static final int STINTS = 243;
+
     static final int REPORT = 49;
 
     /** The rest of an answer to {@link #WINDOWS} or {@link #SHARD_ROWS}; see {@link PagedReplies}. */

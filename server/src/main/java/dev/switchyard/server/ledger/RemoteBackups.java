@@ -6,6 +6,7 @@ import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.ledger.reply.Stint;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.spill.Page;
 import dev.switchyard.protocol.Bytes;
@@ -38,6 +39,17 @@ record RemoteBackups(LedgerCalls calls, Settings settings) {
                 LedgerWire.INHERITED,
                 LedgerCalls.NO_BODY,
                 reply -> Arrays.stream(Json.decode(reply, Long[].class)).findAny());
+    }
+
+    CompletableFuture<List<Stint>> stints() {
+        return calls.callEach(
+                        groups(), LedgerWire.STINTS, LedgerCalls.NO_BODY, reply -> Json.decode(reply, Stint[].class))
+                .thenApply(each -> each.stream().flatMap(Arrays::stream).toList());
+    }
+
+    private List<GroupId> groups() {
+        return Stream.concat(Stream.of(GroupId.LEDGER), settings.shardGroups().stream())
+                .toList();
     }
 
     /** The next windows, as frames. None means that there are no more. */
@@ -93,10 +105,8 @@ record RemoteBackups(LedgerCalls calls, Settings settings) {
 
     /** Every group reads the whole backup and keeps its own part. The answer is that of the one furthest behind. */
     CompletableFuture<RestoreProgress> restore(RestoreSlice slice) {
-        List<GroupId> groups = Stream.concat(Stream.of(GroupId.LEDGER), settings.shardGroups().stream())
-                .toList();
         return calls.callEach(
-                        groups, LedgerWire.RESTORE, slice::write, reply -> Json.decode(reply, RestoreProgress.class))
+                        groups(), LedgerWire.RESTORE, slice::write, reply -> Json.decode(reply, RestoreProgress.class))
                 .thenApply(each -> Collections.min(
                         each,
                         Comparator.comparing((RestoreProgress progress) -> progress.refusal() == null)

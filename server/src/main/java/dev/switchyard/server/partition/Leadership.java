@@ -58,10 +58,7 @@ final class Leadership implements CommitLine.Subscriber {
         runs = new RunQueue(turn -> source.loop().execute(() -> node.judging().time(partition, turn)), this::poll);
         Log log = new ReplicaLog(source.replica(), source.loop(), this::poll);
         leader = source.state().lead(partition, log, ThreadLocalRandom.current().nextLong());
-        feeders = new LaneFeeders(
-                partition,
-                source,
-                new NodeFeedHost(partition, node.workers(), node.sender(), node.failures(), leader::holdBack));
+        feeders = new LaneFeeders(partition, source, new NodeFeedHost(partition, node, leader::holdBack));
         backfills = new BackfillFeeder(partition, source, node, leader);
     }
 

@@ -14,6 +14,8 @@ import dev.switchyard.core.backup.KeptWindows;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.backup.UnrecordedHolds;
+import dev.switchyard.core.control.JobVersion;
+import dev.switchyard.core.control.Jobs;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerLeader;
@@ -43,6 +45,7 @@ import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.LevelMeters;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.core.worker.Build;
 import dev.switchyard.job.LevelSource;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
@@ -698,6 +701,30 @@ class RestoreTest {
     }
 
     @Test
+    void codeThatIsCaughtTwoRestoresLaterSpoilsOnlyItsOwnWindows() throws IOException {
+        Build jar = new Build("v1-b9", "jar", Map.of());
+        Ledger first = withSealedHour();
+        first.runUntil(HOUR_S + 3 * 3600);
+        first.obey(LedgerOrder.fence("v1", first.state.timeS(), jar.id()));
+        first.runUntil(HOUR_S + 6 * 3600);
+        first.build = jar;
+        Ledger second = first.restoredFromArchiveAt(HOUR_S + 7 * 3600, Unfinished.NONE);
+        second.runUntil(HOUR_S + 12 * 3600);
+        Ledger third = second.restoredFromArchiveAt(HOUR_S + 13 * 3600, Unfinished.NONE);
+
+        third.obey(LedgerOrder.doubt("other", third.state.timeS(), "other-b1", 0)
+                .withCode(JobVersion.JarBuild.of(jar).code()));
+
+        assertThat(List.of(0, 4, 9))
+                .map(hour -> third.state
+                        .reads()
+                        .corrections()
+                        .unfinished()
+                        .meets(Cells.of(new Window(3600, HOUR_S + 3600L * hour), Tenants.ALL)))
+                .containsExactly(false, true, false);
+    }
+
+    @Test
     void aReaderThatIsPastTheArchivesLastAdjustmentIsRefusedAlsoAfterASecondRestore() throws IOException {
         Ledger second = withSealedHour().restoredFromArchiveAt(HOUR_S + 7200, Unfinished.NONE);
         second.runUntil(HOUR_S + 5 * 3600);
@@ -809,6 +836,7 @@ class RestoreTest {
         private final RocksSealedStore store = RocksSealedStore.open(folder.resolve("store-" + stores.size()), null);
         private Timeline timeline;
         private LedgerState state;
+        private Build build = new Build("v1-b2", null, Map.of());
 
         Ledger(Settings settings, boolean awaitsRestore, String version, long foundedS) throws IOException {
             this.settings = settings;
@@ -865,7 +893,14 @@ class RestoreTest {
             Ledger fresh = new Ledger(settings, true, lane.version(), fromS - settings.maxFutureS() - 2);
             fresh.timeline = fresh.timeline.withClusterVersion(ClusterVersion.SECOND, settings);
             fresh.runUntil(fresh.state.timeS() + 1);
-            byte[] backup = backup(state.reads().history().orElseThrow().relivedFrom(fromS, state.timeS()), unfinished);
+            Jobs jobs = new Jobs(
+                    0,
+                    List.of(new JobVersion(lane.version(), build, JobVersion.Stage.DEPLOYED, null)),
+                    null,
+                    Map.of(),
+                    Map.of());
+            byte[] backup = backup(
+                    state.reads().history().orElseThrow().with(jobs).relivedFrom(fromS, state.timeS()), unfinished);
             fresh.apply(new RestoreSlice("a", 0, false, false, false, timeS, Bytes.of(backup)));
             assertThat(fresh.state.reads().restoreProgress().done()).isTrue();
             return fresh;

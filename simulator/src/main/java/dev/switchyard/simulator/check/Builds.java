@@ -104,7 +104,7 @@ final class Builds {
         }
         switch (order.kind()) {
             case HOLD -> recomputes.put(order.version(), history.get(history.size() - 1));
-            case REPLACE, DOUBT -> {}
+            case REPLACE, REPLACED, DOUBT -> {}
             case RELEASE -> recomputes.remove(order.version());
             case WAIVE -> waived.put(order.version(), epoch);
             case FENCE -> fences.put(order.version(), order);

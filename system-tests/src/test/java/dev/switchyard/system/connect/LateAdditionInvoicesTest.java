@@ -23,7 +23,6 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 class LateAdditionInvoicesTest {
@@ -134,9 +133,6 @@ class LateAdditionInvoicesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a cluster does not know the builds of its former eras",
-            withExceptions = AssertionError.class)
     void aCaughtJarsWindowsFromBeforeAMoveAreRefused(@TempDir Path folder) throws Exception {
         Path signal = folder.resolve("add-now");
         Path backup = folder.resolve("backup");

@@ -172,6 +172,7 @@ public record StatusReport(
         }
         archive().warning(timeline.timeS()).ifPresent(warnings::add);
         if (ledger != null) {
+            ledger.openFlaws().forEach(flaw -> warnings.add("Invoices count as incomplete: " + flaw + "."));
             ArchiveReport.beginsTooLate(archive().since(), ledger.sealing(), charter.settings())
                     .ifPresent(warnings::add);
         }

@@ -1,5 +1,7 @@
 package dev.switchyard.core.ledger.reply;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.switchyard.core.revision.Order;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Window;
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param comparisons the newest ones of shadows on trial, oldest first
  * @param toMend the backfills that recomputes have yet to restate
  * @param levelsInDoubt why the levels of all windows to come may be wrong, if they may
+ * @param openFlaws a few that an operator can end, in words
  */
 public record LedgerSummary(
         long timeS,
@@ -28,7 +31,36 @@ public record LedgerSummary(
         long ignoredCommits,
         long refusedCommits,
         Memory memory,
-        @Nullable String levelsInDoubt) {
+        @Nullable String levelsInDoubt,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> openFlaws) {
+    /** With no flaws. */
+    public LedgerSummary(
+            long timeS,
+            long epoch,
+            List<LaneProgress> lanes,
+            List<WindowState> recent,
+            List<Comparison> comparisons,
+            Sealing sealing,
+            List<Order> toMend,
+            long ignoredCommits,
+            long refusedCommits,
+            Memory memory,
+            @Nullable String levelsInDoubt) {
+        this(
+                timeS,
+                epoch,
+                lanes,
+                recent,
+                comparisons,
+                sealing,
+                toMend,
+                ignoredCommits,
+                refusedCommits,
+                memory,
+                levelsInDoubt,
+                List.of());
+    }
+
     /** As of its newest epoch. */
     public int logs() {
         return lanes.stream().mapToInt(lane -> lane.cursorsS().length).min().orElse(0);
