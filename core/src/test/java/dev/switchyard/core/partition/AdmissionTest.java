@@ -36,6 +36,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One leader and one follower over a log that never fails. */
 class AdmissionTest {
@@ -390,6 +391,20 @@ class AdmissionTest {
     void anArchivedEventIsNotHeldBackForItsTenantsRows() {
         leader.holdBack("t");
         assertThat(restore(NOW_S, at(EventFormat.nanos(NOW_S - 1, 0)))).containsExactly(Verdict.ACCEPTED.code());
+    }
+
+    @Test
+    @ExpectedToFail(value = "a restore logs all waiting backfills at one tick", withExceptions = AssertionError.class)
+    void twoArchivedBackfillsWithOneIdEachCountOnce() {
+        state.restoringWhile(() -> true);
+        Bytes both = RandomEvents.encode(List.of(
+                new Sample("t", "m", "s", "i", EventFormat.nanos(NOW_S - 200_000, 0), null, ""),
+                new Sample("t", "m", "s", "i", EventFormat.nanos(NOW_S - 2000, 0), null, "")));
+
+        assertThat(restore(NOW_S, both)).containsOnly(Verdict.ADJUSTED.code());
+        leader = state.lead(0, unapplied, 5000);
+        settle();
+        assertThat(restore(NOW_S, both)).containsOnly(Verdict.DUPLICATE.code());
     }
 
     @Test
