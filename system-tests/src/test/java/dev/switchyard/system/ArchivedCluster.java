@@ -112,7 +112,12 @@ abstract class ArchivedCluster {
 
     void goOnIn(Settings settings) throws IOException {
         cluster = TestCluster.awaitingRestore(settings).start();
-        cluster.done("restore", archive(), "--remember", remember);
+        Object[] restore = {"restore", archive(), "--remember", remember};
+        // The archive of a cluster that still runs can reach into the present second.
+        TestCluster.await("the archive's end is past", () -> {
+            Cli run = cluster.run(restore);
+            return !run.stderr().contains("is not past yet") && run.exits(0).exitCode() == 0;
+        });
         restores++;
         beginArchive();
     }
