@@ -149,7 +149,8 @@ public final class BackupCommand extends ClusterCommand {
 
     /** A closed cluster cannot finish it. */
     private void requireClosable(Start start) {
-        if (start.unfinished().orders().stream().anyMatch(order -> order.recompute() == null)) {
+        if (start.unfinished().orders().stream()
+                .anyMatch(order -> order.recompute() == null && order.levelPatch() == null)) {
             throw Failure.refused(
                     "restating has not finished for " + start.unfinished().describe()
                             + "; finish it while the cluster is open, or run `restate --abandon`");

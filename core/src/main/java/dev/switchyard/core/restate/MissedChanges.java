@@ -83,7 +83,8 @@ final class MissedChanges {
     private void findStarts(long sizeS, Cut cut) {
         Selection rows = new Selection(null, cells.tenants().touchedBuckets());
         Window first = Window.containing(sizeS, patch.firstS());
-        long untilS = Window.containing(sizeS, Math.min(patch.atS(), large.endS()) - 1)
+        long missedUntilS = Math.max(patch.atS(), patch.missedUntilS(routing, large.endS()));
+        long untilS = Window.containing(sizeS, Math.min(missedUntilS, large.endS()) - 1)
                 .endS();
         node.read(
                 first,
@@ -100,7 +101,7 @@ final class MissedChanges {
 
     private void noteStarts(Window window, Bytes rows) {
         for (RowReader row = new RowReader(rows); row.next(); ) {
-            LevelChange start = LateStart.in(row, window, patch, routing);
+            LevelChange start = LateStart.in(row, window, patch, routing, node.settings());
             if (start != null) {
                 startsNanos.merge(new Key(row, start), start.timeNanos(), Math::min);
             }

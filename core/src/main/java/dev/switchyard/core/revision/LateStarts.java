@@ -60,7 +60,7 @@ public final class LateStarts {
         return patches().stream().filter(patch -> patch.epoch() == epoch).findAny();
     }
 
-    /** It asks for the rows only just before such a patch. */
+    /** It asks for the rows only around such a patch. */
     public List<LateStart> among(Window window, Supplier<Bytes> rows, long tickS) {
         List<LateStart> found = new ArrayList<>();
         for (LevelPatch patch : patches()) {
@@ -72,14 +72,16 @@ public final class LateStarts {
     }
 
     private Optional<LateStart> among(Window window, Bytes rows, LevelPatch patch, Routing routing, long tickS) {
-        NavigableMap<Long, List<String>> defined = new DefinedLevels(routing, settings).of(window, patch.version());
+        long beforeS = patch.atS() - 1;
+        NavigableMap<Long, List<String>> defined = new DefinedLevels(routing, settings)
+                .of(Window.containing(window.sizeS(), Math.min(window.startS(), beforeS)), patch.version());
         BitSet buckets = new BitSet();
         long fromS = Long.MAX_VALUE;
         for (RowReader row = new RowReader(rows); row.next(); ) {
-            LevelChange start = LateStart.in(row, window, patch, routing);
+            LevelChange start = LateStart.in(row, window, patch, routing, settings);
             // Where a recompute has defined the level, it has recorded the stops too.
             if (start != null
-                    && !Objects.requireNonNull(defined.floorEntry(start.timeS()))
+                    && !Objects.requireNonNull(defined.floorEntry(Math.min(start.timeS(), beforeS)))
                             .getValue()
                             .contains(row.meter())) {
                 buckets.set(row.bucket());
@@ -129,7 +131,9 @@ public final class LateStarts {
     public void order(LateStart start) {
         LevelPatch patch = patchIn(start.epoch()).orElseThrow();
         List<Long> sizesS = settings.windowsS();
-        long untilS = patch.missedUntilS(ledger.routing().get(), ledger.timeS().getAsLong());
+        long nowS = ledger.timeS().getAsLong();
+        long untilS =
+                Math.max(start.fromS() + 1, patch.missedUntilS(ledger.routing().get(), nowS));
         Cells missed = unrestated(
                 Cells.overlapping(start.fromS(), untilS, sizesS, Tenants.of(start.buckets())),
                 revisions.heads.all().stream());

@@ -1,11 +1,13 @@
 package dev.switchyard.core.timeline;
 
+import dev.switchyard.core.control.DoubtRules;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A patch that gave an owner new levels. The build before it recorded none of their events.
@@ -51,22 +53,33 @@ public record LevelPatch(long epoch, String version, String build, List<String> 
                 new LevelPatch(epoch.number(), build.version(), build.build(), added, firstS, build.fromS()));
     }
 
-    /** Whether a late event can set one of its levels in the window, at a time before the patch. */
+    /** False if {@link #mayHaveMissed} holds for no time in the window. */
     public boolean reaches(Window window) {
-        return firstS < window.endS() && window.startS() < atS;
+        return firstS < window.endS() && window.startS() <= latestFenceS();
     }
 
-    /** The build before it has computed no event of this time or a later one, as far as is known by now. */
+    /** Whether a late event can have this time, and the build before it may have computed a later one. That works on until its fence. */
+    public boolean mayHaveMissed(long timeS, Routing routing, Settings settings) {
+        long opensS = Window.containing(settings.smallestS(), timeS).startS();
+        return firstS <= timeS && (opensS < atS || opensS < missedUntilS(routing, latestFenceS()));
+    }
+
+    private long latestFenceS() {
+        return atS + DoubtRules.MOST_UNFENCED_S;
+    }
+
+    /** The build before it has computed no event of a window that opens then or later, as far as is known by now. */
     public long missedUntilS(Routing routing, long nowS) {
-        return 1
-                + routing.epochs().stream()
-                        .filter(later -> later.number() > epoch)
-                        .map(Epoch::order)
-                        .filter(Objects::nonNull)
-                        .filter(order -> order.version().equals(version)
-                                && (order.kind() == LedgerOrder.Kind.FENCE || order.kind() == LedgerOrder.Kind.REPLACE))
-                        .mapToLong(LedgerOrder::atS)
-                        .findFirst()
-                        .orElse(Math.max(atS, nowS));
+        return 1 + fence(routing).map(LedgerOrder::atS).orElse(Math.max(atS, nowS));
+    }
+
+    /** The order that ended the commits of the build before it. */
+    public Optional<LedgerOrder> fence(Routing routing) {
+        return routing.epochs().stream()
+                .filter(later -> later.number() > epoch)
+                .flatMap(later -> Stream.ofNullable(later.order()))
+                .filter(order -> order.version().equals(version)
+                        && (order.kind() == LedgerOrder.Kind.FENCE || order.kind() == LedgerOrder.Kind.REPLACE))
+                .findFirst();
     }
 }
