@@ -6,7 +6,9 @@
 
 **Cause.** What a jar says of its fields is only compared. A guarded ramp compares the keys too, but `patch`, `ramp set` and `--allow-diff` compare no rows.
 
-**Fix.** Before such a command, the node runs the new build on the newest small window that has a change of a level, and compares its keys with the ledger's. It refuses if a key is gone and another has its place.
+A tester of the first fix, a model, found more roads: a guard that sees no event of the level, and a patch of an idle version before a rollback or a waiting step.
+
+**Fix.** Before any patch or ramp, the node runs the new build on the newest small window that has a change of a level, and compares its keys with the ledger's. It refuses if a key is gone and another has its place.
 
 | Option | Outcome |
 | --- | --- |
@@ -17,6 +19,8 @@
 | **Compare with the recorded keys** | Chosen. |
 
 **Limit.** It is a sample: 64 moments, from the last 128 small windows that the log still holds. Code that differs only for other events passes, and no check can rule that out. The command also goes on if the ledger or a log gives no answer in 10 s, since a patch may be what frees them.
+
+**Still open.** `restate --with` has no such trial, so it can respell the keys of machines that still run.
 
 **Cost.** With a jar and levels, these commands start a worker and replay one small window first.
 

@@ -49,11 +49,15 @@ class LevelKeysTest {
             user.awaitLogTime(Instant.now().plusSeconds(4));
             assertThat(invoiceAfterSetting(cluster, 4)).contains("vcpus");
             cluster.done("deploy", "v2", "--jar", jar, "--set", "prefix=VM-");
+            cluster.done("deploy", "idle", "--jar", jar, "--set", "prefix=vm-");
 
             for (List<String> command : List.of(
                     List.of("patch", "v1", "--set", "prefix=VM-"),
                     List.of("patch", "v1", "--set", "prefix=VM-", "--recompute"),
                     List.of("patch", "v1", "--like", "v2"),
+                    List.of("patch", "idle", "--set", "prefix=VM-"),
+                    List.of("patch", "idle", "--like", "v2"),
+                    List.of("ramp", "start", "v2", "--over", "1m"),
                     List.of("ramp", "set", "v2", "100"),
                     List.of("ramp", "start", "v2", "--over", "1m", "--allow-diff"))) {
                 assertThat(cluster.run(command.toArray()).exits(1).stderr()).contains("'vm-1'", "'VM-1'");

@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A jar only declares where a level's key comes from. So before a build takes traffic with no guard on its levels, it is
+ * A jar only declares where a level's key comes from. So before a build can take traffic, it is
  * run on the latest events that set one, and must give them the keys that the ledger has.
  */
 final class LevelKeyTrial {
@@ -78,21 +78,19 @@ final class LevelKeyTrial {
                 }));
     }
 
+    /** A rollback or a waiting step gives traffic to an idle version, and a guard may see no event of a level. */
     private Optional<Build> takingTraffic(Command command, Epoch now) {
         Map<String, Build> builds = link.builds();
         if (command instanceof Command.Patch patch && patch.like() == null) {
             return Optional.ofNullable(builds.get(patch.version()))
-                    .filter(old -> now.owners().containsKey(patch.version())
-                            || now.shadows().containsKey(patch.version()))
                     .map(old -> PatchedCode.of(old, patch, SideWorkers.TRIAL_ID));
         }
         String version = null;
         if (command instanceof Command.RampSet step && step.percent() > 0) {
             version = step.version();
-        } else if (command instanceof Command.RampStart plan
-                && (plan.allowDiff() || !plan.expectDiff().isEmpty())) {
+        } else if (command instanceof Command.RampStart plan) {
             version = plan.version();
-        } else if (command instanceof Command.Patch patch && now.owners().containsKey(patch.version())) {
+        } else if (command instanceof Command.Patch patch) {
             version = patch.like();
         }
         return Optional.ofNullable(version)
