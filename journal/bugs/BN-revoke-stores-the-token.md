@@ -6,6 +6,6 @@
 
 **Cause.** The refusal quoted the name, and control logs each outcome.
 
-**Fix.** A name in the form of a token is a wrong call, which never reaches control.
+**Fix.** A name in the form of a token is a wrong call, which never reaches control. That holds for `token create` too, whose token could else not be revoked.
 
 **Test.** `CommandCheckTest.aTokenInThePlaceOfItsNameNeverReachesTheLog`.

@@ -86,6 +86,7 @@ public final class CommandCheck {
     private static void checkCluster(Command command, Settings settings) {
         if (command instanceof Command.CreateToken create) {
             name("token", create.name());
+            Refusal.unless(!Tokens.looksLikeOne(create.name()), "a token's name is no secret, so it cannot be a token");
             Refusal.unless(matches(create.sha256(), SHA_256), "sha256 must be 64 lower-case hex digits");
             Refusal.unless(create.role() != null, "a token needs a role: ingest, read or operate");
             Refusal.unless(

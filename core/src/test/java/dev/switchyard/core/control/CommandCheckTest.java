@@ -32,6 +32,10 @@ class CommandCheckTest {
         assertThat(objectionTo(Map.of("command", "revoke_token", "name", token)))
                 .contains("name")
                 .doesNotContain(token);
+        assertThat(objectionTo(
+                        Map.of("command", "create_token", "name", token, "sha256", "0".repeat(64), "role", "READ")))
+                .contains("name")
+                .doesNotContain(token);
         assertThat(objectionTo(Map.of("command", "revoke_token", "name", "sy_sender")))
                 .isEmpty();
     }
