@@ -21,7 +21,7 @@ folders that nothing reads, and the group stopped. A replica that stayed closed 
 Snapshots of different replicas share no file, unless one was copied from the other. So a peer supplies a whole snapshot, not one file. To keep damage from gathering on all three, each
 replica reads its snapshot once a day.
 
-If no peer can supply one for some seconds, a replica makes do: its machine starts from the damaged snapshot, provided that only tables of sealed history or identity files are damaged, which
+If no peer can supply one, [parity](bugs/BK46-damaged-segment-stops-a-log.md) may mend the file. Failing that for some seconds, a replica makes do: its machine starts from the damaged snapshot, provided that only tables of sealed history or identity files are damaged, which
 every read checks. A read that meets the damage takes that replica out again for a few seconds, so that another answers. It is never `current`, and offers its snapshot [only as a leader](bugs/N-stalls-beside-a-dead-member.md), to a follower that cannot go on without it. RocksDB
 does not compact meanwhile, since a compaction that met the damage would end all writes. That is enough to read every window and take a backup, and meanwhile the ledger
 [merges two damaged histories](bugs/family-2-one-file-costs-all-history.md) window by window.

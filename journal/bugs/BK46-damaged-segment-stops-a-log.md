@@ -1,10 +1,13 @@
-# A damaged file of identities with no index stops a log
+# A damaged file of identities with no index stopped a log (half open)
 
 **Found by** a model that read the project's records.
 
-**Open.** No fix was tried in 0.6.
+[The first record](N-stalls-beside-a-dead-member.md) has the case and its cause. No sound copy of the block exists, and the log that made it is trimmed.
 
-[The first record](N-stalls-beside-a-dead-member.md) has the case and its cause. No sound copy of the block exists, and the log that made it is trimmed. Going on would count its events' resends twice,
-so a fix needs parity in the files, which is a new format.
+**Fix.** Each new file of a snapshot has parity beside it, which mends one bad page of 4 KiB in each MiB. A replica uses it once no peer has a sound snapshot. Parity stays on its node, and 0.5 does not look at it.
 
-**Test,** expected to fail: `DiskIdentityStoreTest.aSnapshotWithADamagedSegmentThatHasNoIndexYetCanBeLoaded`.
+**Cost.** 0.5% more disk, and one more read of each new file.
+
+**Open.** Worse damage still stops the log, since going on would count resends twice. Files that 0.5 wrote or a split handed down have no parity.
+
+**Tests.** `ParityTest`, and `LastCopyTest.oneBadPageInEverySnapshotIsMendedFromParity`. Expected to fail: `DiskIdentityStoreTest.aSnapshotWithADamagedSegmentThatHasNoIndexYetCanBeLoaded`, which has no parity.

@@ -144,6 +144,10 @@ final class SnapshotFetcher {
                 }
             }
         }
+        if (engine.snapshots().mendFromParity()) {
+            replica.restartIfRunning(replica.running(), engine.snapshots()::load);
+            return;
+        }
         failedMends.incrementAndGet();
         if (!replica.salvage().attempt(engine)) {
             throw failure;

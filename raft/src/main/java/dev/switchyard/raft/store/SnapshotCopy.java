@@ -53,6 +53,7 @@ public record SnapshotCopy(Peers peers, Peers.SnapshotOffer offer, Snapshots sna
                     throw new NoRoomException(wantedBytes);
                 }
                 copy(part, Snapshots.filesIn(draft), !unchecked.test(part.name()));
+                new Parity(draft, part.name()).write();
                 missingBytes -= part.size();
             }
             return draft;

@@ -50,6 +50,7 @@ public final class Snapshots {
     private @Nullable Flaw blamed;
 
     private @Nullable Flaw condemned;
+    private @Nullable Flaw pastParity;
     private volatile long lastReadNs = System.nanoTime() - READER_PATIENCE_NS;
 
     /** The files of one snapshot that {@link #load} did not read. A peer's snapshot is checked as it is copied. */
@@ -133,6 +134,22 @@ public final class Snapshots {
     public synchronized void condemn(String name) {
         condemned = new Flaw(last().index(), name);
         flaw = condemned;
+    }
+
+    /** Returns whether the {@link #damagedFile} has changed, so that it is worth another {@link #load}. */
+    public synchronized boolean mendFromParity() throws IOException {
+        String damaged = damagedFile();
+        if (damaged == null || Objects.equals(flaw, pastParity)) {
+            return false;
+        }
+        if (!new Parity(pathOf(last().index()), damaged).mend()) {
+            pastParity = flaw;
+            return false;
+        }
+        LOG.warn("Mended {} from its parity", filesOf(last().index()).resolve(damaged));
+        blamed = null;
+        condemned = null;
+        return true;
     }
 
     /** Throws unless a file passes the checksums that it carries itself. */
@@ -299,9 +316,13 @@ public final class Snapshots {
             Manifest.Part linked = known.get(keyOf(file));
             if (linked != null) {
                 parts.add(new Manifest.Part(file.getFileName().toString(), linked.size(), linked.crc32c()));
+                new Parity(draft, file.getFileName().toString())
+                        .linkTo(new Parity(
+                                pathOf(Objects.requireNonNull(before).last().index()), linked.name()));
             } else {
                 Disk.sync(file);
                 parts.add(Manifest.Part.of(file));
+                new Parity(draft, file.getFileName().toString()).write();
                 // After the sum is taken, so that it cannot vouch for damage.
                 check(file);
             }

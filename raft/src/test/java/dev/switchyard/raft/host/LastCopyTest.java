@@ -80,7 +80,7 @@ class LastCopyTest {
         ABC.forEach(name -> hosts.machine(name).trimKeeping(5).join());
         hosts.stopAll();
         for (String name : ABC) {
-            DamageTest.flip(bulkOf(name));
+            flipInTwoPages(bulkOf(name), 0);
         }
         startAll();
         await("one is elected", () -> hosts.status(second).leader() != null);
@@ -88,9 +88,30 @@ class LastCopyTest {
         assertThat(hosts.status(second).troubles()).anyMatch(trouble -> trouble.contains("bulk is damaged"));
 
         hosts.stop(third);
-        DamageTest.flip(bulkOf(third));
+        flipInTwoPages(bulkOf(third), 0);
         hosts.start(third);
         hosts.assertAllHeldBy(ABC);
+    }
+
+    @Test
+    void oneBadPageInEverySnapshotIsMendedFromParity() throws IOException {
+        ABC.forEach(name -> hosts.machine(name).trimKeeping(5).join());
+        hosts.stopAll();
+        for (String name : ABC) {
+            DamageTest.flip(bulkOf(name));
+        }
+        startAll();
+
+        hosts.append(1, 100);
+        hosts.assertAllHeldBy(ABC);
+    }
+
+    /** That is more than parity mends. */
+    private static void flipInTwoPages(Path file, int offset) throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[offset] ^= 1;
+        bytes[offset + 4096] ^= 1;
+        Files.write(file, bytes);
     }
 
     @Test
@@ -98,7 +119,7 @@ class LastCopyTest {
         ABC.forEach(name -> hosts.machine(name).trimKeeping(5).join());
         hosts.stopAll();
         for (String name : ABC) {
-            DamageTest.flip(bulkOf(name));
+            flipInTwoPages(bulkOf(name), 0);
             hosts.hindrances(name).bearsDamage = true;
         }
         startAll();
@@ -141,7 +162,7 @@ class LastCopyTest {
         hosts.append(20, 200_000);
         hosts.assertAllHeldBy(List.of(leader, second));
         hosts.machine(leader).trimKeeping(1).join();
-        DamageTest.flip(bulkOf(leader));
+        flipInTwoPages(bulkOf(leader), 0);
         hosts.stop(second);
         hosts.wipe(second);
 
@@ -192,9 +213,7 @@ class LastCopyTest {
         hosts.stopAll();
         for (int i = 0; i < ABC.size(); i++) {
             String name = ABC.get(i);
-            byte[] bulk = Files.readAllBytes(bulkOf(name));
-            bulk[i] = 1;
-            Files.write(bulkOf(name), bulk);
+            flipInTwoPages(bulkOf(name), i);
             hosts.hindrances(name).checksBulk = true;
             hosts.hindrances(name).bearsDamage = bearable;
             hosts.hindrances(name).salvages = salvages;
