@@ -32,6 +32,7 @@ final class ViewCopy {
     private final AtomicBoolean unsaved = new AtomicBoolean();
     private final Object writing = new Object();
     private volatile View view;
+    private volatile boolean saveFailed;
 
     ViewCopy(Charter charter, Path file, Executor disk) {
         this.file = file;
@@ -65,6 +66,7 @@ final class ViewCopy {
         View before = view;
         view = before.updated(in);
         if (!known.isDone()
+                || saveFailed
                 || view.config().revision() != before.config().revision()
                 || view.roster().revision() != before.roster().revision()) {
             confirm();
@@ -99,8 +101,12 @@ final class ViewCopy {
         unsaved.set(false);
         try {
             write();
+            saveFailed = false;
         } catch (IOException e) {
-            LOG.warn("Cannot save {}: {}", file, e.toString());
+            if (!saveFailed) {
+                LOG.warn("Cannot save {}, and will try again: {}", file, e.toString());
+            }
+            saveFailed = true;
         }
     }
 
