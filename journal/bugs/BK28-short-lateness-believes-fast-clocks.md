@@ -1,11 +1,13 @@
-# After all machines restart, clocks that are minutes fast are believed (open)
+# After all machines restarted, clocks that were minutes fast were believed
 
 **Found by** the author of the rule, a model.
 
-**How it showed.** With a lateness under 10 minutes, such clocks seal windows early, and present events are `too_late`.
+**How it showed.** With a lateness under 10 minutes, such clocks sealed windows early, and present events were `too_late`.
 
-**Cause.** `ClusterClock` takes any gap of up to 10 minutes for an outage, and `confirm-time` allows 15, whatever the lateness.
+**Cause.** `ClusterClock` took any gap of up to 10 minutes for an outage, and `confirm-time` allowed 15, whatever the lateness.
 
-**Fix.** None yet. To the nodes, fast clocks and a reboot look the same, so the only fix is to wait: cap both at the lateness. A deployed cluster with a short lateness and no synchronized clock would then need an operator after every full reboot, who would have only that lateness to type the time in.
+**Fix.** To the nodes, fast clocks and a reboot look the same, so they must wait. Both limits now end at the lateness. They stay at least a minute, since no reboot or operator is quicker. So a lateness under a minute is still exposed to clocks that are less than a minute fast.
 
-**Test.** `LogTimeTest.afterAllMachinesHaveRestartedClocksThatNobodyVouchesForSealNoPresentWindow`, which is expected to fail.
+**Cost.** With no synchronized clock, a reboot of all machines that outlasts the lateness needs `confirm-time`.
+
+**Tests.** In `LogTimeTest`, `afterAllMachinesHaveRestartedClocksThatNobodyVouchesForSealNoPresentWindow` and `theRightTimeDoesNotConfirmClocksThatWouldSealPresentWindows`.

@@ -33,7 +33,7 @@ final class ControlReplica implements ReplicatedMachine {
     private final Replica replica;
     private final LedgerClient ledger;
     private final ChunkShelf shelf;
-    private final ClusterClock clock = new ClusterClock();
+    private final ClusterClock clock;
     private ControlState state;
     private volatile @Nullable ControlLeaderHost term;
     private long trimmedIndex;
@@ -48,6 +48,7 @@ final class ControlReplica implements ReplicatedMachine {
         this.replica = replica;
         this.ledger = ledger;
         this.shelf = shelf;
+        clock = new ClusterClock(charter.settings());
         state = ControlState.founding(charter);
     }
 

@@ -40,7 +40,7 @@ class LostDecisionsTest {
                 this,
                 charter,
                 state,
-                new ClusterClock(),
+                new ClusterClock(charter.settings()),
                 replica,
                 answering(LedgerClient.class),
                 new ChunkShelf(folder));

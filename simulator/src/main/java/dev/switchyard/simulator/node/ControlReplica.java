@@ -31,13 +31,14 @@ public final class ControlReplica extends Replica<Bytes> {
 
     private final Cluster cluster;
     private ControlState state;
-    private ClusterClock clock = new ClusterClock();
+    private ClusterClock clock;
     private @Nullable ControlLeader leader;
     private @Nullable Log appending;
 
     ControlReplica(Node node, ModelLog<Bytes> log) {
         super(node.machine, log);
         cluster = node.cluster;
+        clock = new ClusterClock(cluster.charter.settings());
         state = ControlState.founding(cluster.charter);
     }
 
@@ -48,7 +49,7 @@ public final class ControlReplica extends Replica<Bytes> {
     @Override
     protected void restore(@Nullable Bytes snapshot, boolean ownDisk) {
         leader = null;
-        clock = new ClusterClock();
+        clock = new ClusterClock(cluster.charter.settings());
         state = snapshot == null
                 ? ControlState.founding(cluster.charter)
                 : ControlState.restore(cluster.charter.settings(), snapshot);

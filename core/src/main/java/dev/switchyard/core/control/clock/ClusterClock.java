@@ -1,6 +1,7 @@
 package dev.switchyard.core.control.clock;
 
 import dev.switchyard.core.control.Words;
+import dev.switchyard.protocol.Settings;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,12 +34,22 @@ public final class ClusterClock {
     /** Time for an operator to read the command, look at a watch and paste it. */
     private static final long CONFIRMATION_MS = 15 * 60_000;
 
+    /** No restart of all machines is quicker, and no operator. */
+    private static final long LEAST_TRUST_MS = 60_000;
+
+    /** Clocks that are faster than this would seal present windows. */
+    private final long harmlessMs;
+
     private OptionalLong offsetMs = OptionalLong.empty();
     private OptionalLong votedMs = OptionalLong.empty();
     private OptionalLong confirmedMs = OptionalLong.empty();
     private ClockNews.Basis basis = ClockNews.Basis.GUESS;
     private @Nullable ClockTrouble trouble;
     private boolean keptByTicks;
+
+    public ClusterClock(Settings settings) {
+        harmlessMs = Math.max(LEAST_TRUST_MS, settings.latenessS() * 1000);
+    }
 
     /**
      * What nodes have said.
@@ -101,7 +112,7 @@ public final class ClusterClock {
 
     /** Once every machine has restarted, a hardware clock that holds local time looks like an outage of hours. */
     private long longestOutageMs(Readings readings) {
-        return isSynchronized(readings) ? UNVOUCHED_MS : UNSYNCHRONIZED_MS;
+        return isSynchronized(readings) ? UNVOUCHED_MS : Math.min(UNSYNCHRONIZED_MS, harmlessMs);
     }
 
     private boolean isSynchronized(Readings readings) {
@@ -141,7 +152,8 @@ public final class ClusterClock {
             return "control hears too few clocks; start the nodes that are down";
         }
         Instant voted = voted(nowMs);
-        return said.isAfter(voted.minusMillis(CONFIRMATION_MS)) && said.isBefore(voted.plusMillis(CONFIRMATION_MS))
+        return said.isAfter(voted.minusMillis(Math.min(CONFIRMATION_MS, harmlessMs)))
+                        && said.isBefore(voted.plusMillis(CONFIRMATION_MS))
                 ? null
                 : "the nodes' clocks say " + voted + ", not " + said + "; put them right, or give the present time";
     }

@@ -7,19 +7,20 @@ import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.clock.ClusterClock;
 import dev.switchyard.core.control.clock.TimeWitness;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Settings;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LogTimeTest {
     private static final long HOUR_MS = 3_600_000;
 
-    private final Rig rig = new Rig();
+    private Rig rig = new Rig();
 
     @Test
     void ticksComeOnEveryWholeSecond() {
@@ -231,6 +232,7 @@ class LogTimeTest {
 
     @Test
     void afterAllMachinesHaveRestartedClocksThatNoKernelVouchesForCrossOnlyMinutes() {
+        rig = new Rig(Charter.FORMAT, Rig.members(3, 0), Settings.of(List.of(10L, 60L), 3600, 30, 2, 3), fresh -> {});
         rig.unsynchronized.addAll(rig.nodes.keySet());
         restartAllAfter(9 * 60_000);
         long beforeS = rig.state.timeS();
@@ -248,15 +250,21 @@ class LogTimeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "ten minutes pass for an outage, whatever the lateness",
-            withExceptions = AssertionError.class)
     void afterAllMachinesHaveRestartedClocksThatNobodyVouchesForSealNoPresentWindow() {
         rig.unsynchronized.addAll(rig.nodes.keySet());
         setAllClocks(rig, 5 * 60_000);
         restartAllAfter(10_000);
         assertThat(rig.state.timeS())
                 .isLessThan(rig.realS() + rig.charter.settings().latenessS());
+    }
+
+    @Test
+    void theRightTimeDoesNotConfirmClocksThatWouldSealPresentWindows() {
+        setAllClocks(rig, 5 * 60_000);
+        rig.run(2);
+
+        assertThat(rig.refused(new Command.ConfirmTime(Instant.ofEpochSecond(rig.realS()))))
+                .contains("clocks say");
     }
 
     @Test
@@ -368,7 +376,7 @@ class LogTimeTest {
     }
 
     private void electWithNoTime() {
-        rig.clock = new ClusterClock();
+        rig.clock = new ClusterClock(rig.charter.settings());
         rig.leader = new ControlLeader(
                 rig.charter,
                 rig.state,

@@ -113,7 +113,7 @@ final class Rig {
     double differingShare;
     boolean breaksBounds;
     ControlState state;
-    ClusterClock clock = new ClusterClock();
+    ClusterClock clock;
     ControlLeader leader;
     long nowMs;
     private long comparedS;
@@ -136,7 +136,14 @@ final class Rig {
     }
 
     Rig(int charterFormat, List<Member> founders, int logs, int partitions, Consumer<Rig> beforeStart) {
-        Settings settings = Settings.of(List.of(10L, 60L), 30, 30, 2, logs).withPartitions(partitions);
+        this(
+                charterFormat,
+                founders,
+                Settings.of(List.of(10L, 60L), 30, 30, 2, logs).withPartitions(partitions),
+                beforeStart);
+    }
+
+    Rig(int charterFormat, List<Member> founders, Settings settings, Consumer<Rig> beforeStart) {
         charter = new Charter(
                 charterFormat,
                 "c",
@@ -149,6 +156,7 @@ final class Rig {
                 false,
                 founders);
         state = ControlState.founding(charter);
+        clock = new ClusterClock(settings);
         founders.forEach(member -> nodes.put(member.name(), member));
         replicas.putAll(state.roster().placement());
         replicas.forEach((group, holders) -> leaders.put(group, holders.get(0)));
@@ -166,7 +174,7 @@ final class Rig {
     /** A new leader, which knows only the snapshot and the last tick. */
     void failOver() {
         state = ControlState.restore(charter.settings(), state.snapshot());
-        clock = new ClusterClock();
+        clock = new ClusterClock(charter.settings());
         clock.sawTick(state.timeS(), nowMs);
         leader = elect();
     }
