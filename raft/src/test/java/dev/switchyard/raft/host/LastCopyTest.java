@@ -80,7 +80,8 @@ class LastCopyTest {
         ABC.forEach(name -> hosts.machine(name).trimKeeping(5).join());
         hosts.stopAll();
         for (String name : ABC) {
-            flipInTwoPages(bulkOf(name), 0);
+            DamageTest.flip(bulkOf(name));
+            loseParity(name);
         }
         startAll();
         await("one is elected", () -> hosts.status(second).leader() != null);
@@ -88,7 +89,7 @@ class LastCopyTest {
         assertThat(hosts.status(second).troubles()).anyMatch(trouble -> trouble.contains("bulk is damaged"));
 
         hosts.stop(third);
-        flipInTwoPages(bulkOf(third), 0);
+        DamageTest.flip(bulkOf(third));
         hosts.start(third);
         hosts.assertAllHeldBy(ABC);
     }
@@ -106,12 +107,8 @@ class LastCopyTest {
         hosts.assertAllHeldBy(ABC);
     }
 
-    /** That is more than parity mends. */
-    private static void flipInTwoPages(Path file, int offset) throws IOException {
-        byte[] bytes = Files.readAllBytes(file);
-        bytes[offset] ^= 1;
-        bytes[offset + 4096] ^= 1;
-        Files.write(file, bytes);
+    private void loseParity(String name) throws IOException {
+        Disk.delete(bulkOf(name).getParent().resolveSibling("parity"));
     }
 
     @Test
@@ -119,7 +116,8 @@ class LastCopyTest {
         ABC.forEach(name -> hosts.machine(name).trimKeeping(5).join());
         hosts.stopAll();
         for (String name : ABC) {
-            flipInTwoPages(bulkOf(name), 0);
+            loseParity(name);
+            DamageTest.flip(bulkOf(name));
             hosts.hindrances(name).bearsDamage = true;
         }
         startAll();
@@ -162,7 +160,8 @@ class LastCopyTest {
         hosts.append(20, 200_000);
         hosts.assertAllHeldBy(List.of(leader, second));
         hosts.machine(leader).trimKeeping(1).join();
-        flipInTwoPages(bulkOf(leader), 0);
+        loseParity(leader);
+        DamageTest.flip(bulkOf(leader));
         hosts.stop(second);
         hosts.wipe(second);
 
@@ -213,7 +212,10 @@ class LastCopyTest {
         hosts.stopAll();
         for (int i = 0; i < ABC.size(); i++) {
             String name = ABC.get(i);
-            flipInTwoPages(bulkOf(name), i);
+            byte[] bulk = Files.readAllBytes(bulkOf(name));
+            bulk[i] = 1;
+            Files.write(bulkOf(name), bulk);
+            loseParity(name);
             hosts.hindrances(name).checksBulk = true;
             hosts.hindrances(name).bearsDamage = bearable;
             hosts.hindrances(name).salvages = salvages;
