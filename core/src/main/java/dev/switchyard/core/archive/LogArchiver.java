@@ -4,11 +4,14 @@ import dev.switchyard.core.backup.IdentityTransfer;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.feed.LogEntry;
 import dev.switchyard.core.partition.Arrival;
+import dev.switchyard.core.partition.CarriedIdentities;
 import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.core.partition.KeySeeds;
 import dev.switchyard.core.partition.LogWalk;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.protocol.Settings;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +25,7 @@ public final class LogArchiver {
     public static final long SEGMENT_S = 4;
 
     private static final int READ_BYTES = 1 << 20;
+    private static final int JOINED_RENEWALS = 10_000;
     /** More than one, so that a shorter retention takes hold, and few, so that copying goes on meanwhile. */
     private static final int DELETIONS_A_SEGMENT = 64;
 
@@ -49,11 +53,16 @@ public final class LogArchiver {
     }
 
     private final Settings settings;
+    private final KeySeeds seeds;
     private final IdentityKey key;
     private final ArchivedLog archive;
     private final Source source;
     private final int segmentBytes;
     private final Deque<LogEntry> unread = new ArrayDeque<>();
+
+    /** Of the present tick. They are joined, since a restore takes an entry for each arrival. */
+    private final List<CarriedIdentities> renewed = new ArrayList<>();
+
     private @Nullable SegmentHeader newest;
     private LogWalk walk;
     private LogPlace place;
@@ -73,8 +82,9 @@ public final class LogArchiver {
     private String nextPage = "";
     private @Nullable Long forgottenThroughS;
 
-    public LogArchiver(Settings settings, IdentityKey key, ArchivedLog archive, Source source, int segmentBytes) {
-        this.key = key;
+    public LogArchiver(Settings settings, KeySeeds seeds, ArchivedLog archive, Source source, int segmentBytes) {
+        this.seeds = seeds;
+        key = new IdentityKey(seeds.high(), seeds.low());
         this.settings = settings;
         this.archive = archive;
         this.source = source;
@@ -134,14 +144,25 @@ public final class LogArchiver {
             beginning = null;
             return;
         }
+        addIdentities(from.timeS(), page.identities());
+        gatheredBytes += page.identities().fingerprints().length();
+        nextPage = page.next();
+    }
+
+    private void addIdentities(long timeS, CarriedIdentities identities) {
         // A log keeps the identities of those that have split from it, whose own archives may lack them.
         int logs = settings.logs();
         while (logs <= archive.log) {
             logs *= 2;
         }
-        segment.add(from.timeS(), new Arrival(0, 0, logs, page.identities()));
-        gatheredBytes += page.identities().fingerprints().length();
-        nextPage = page.next();
+        segment.add(timeS, new Arrival(0, 0, logs, identities));
+    }
+
+    private void addRenewed() {
+        if (!renewed.isEmpty()) {
+            addIdentities(place.timeS(), CarriedIdentities.join(renewed));
+            renewed.clear();
+        }
     }
 
     private void take(LogEntry stored) {
@@ -158,6 +179,16 @@ public final class LogArchiver {
         if (wanted && entry instanceof PartitionEntry.Barrier barrier && barrier.arrival() != null) {
             segment.add(walk.timeS(), barrier.arrival());
         }
+        if (valid
+                && wanted
+                && entry instanceof PartitionEntry.Batch batch
+                && !batch.renewed().isEmpty()) {
+            renewed.add(CarriedIdentities.renewedBy(batch, seeds, place.timeS(), settings));
+        }
+        if (walk.timeS() > place.timeS()
+                || renewed.stream().mapToInt(CarriedIdentities::count).sum() > JOINED_RENEWALS) {
+            addRenewed();
+        }
         if (valid) {
             place = place.next(walk.timeS());
             gatheredBytes += wanted ? stored.bytes().length() : 0;
@@ -165,6 +196,7 @@ public final class LogArchiver {
     }
 
     private void store(long keptS) {
+        addRenewed();
         SegmentHeader header = nextHeader(keptS);
         if (archive.segments.create(header.number(), header.encode(), segment.finish())) {
             newest = header;

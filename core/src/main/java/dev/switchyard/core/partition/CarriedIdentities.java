@@ -5,6 +5,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
+import dev.switchyard.protocol.Settings;
 import java.util.List;
 
 /**
@@ -33,6 +34,19 @@ public record CarriedIdentities(List<KeySeeds> keys, long leftS, long latestS, B
                 parts.stream().mapToLong(CarriedIdentities::leftS).max().orElseThrow(),
                 parts.stream().mapToLong(CarriedIdentities::latestS).max().orElseThrow(),
                 all.bytes());
+    }
+
+    /** The {@link Renewals} of a batch that was logged at that time. */
+    public static CarriedIdentities renewedBy(
+            PartitionEntry.Batch batch, KeySeeds key, long loggedS, Settings settings) {
+        Fingerprints renewed = new Fingerprints();
+        renewed.setTo(batch.renewed());
+        Encoder packed = new Encoder(renewed.size() * BYTES_EACH);
+        for (int i = 0; i < renewed.size(); i++) {
+            putFingerprint(renewed.high(i), (int) renewed.low(i), packed);
+        }
+        long leftS = Math.max(0, batch.latestS() - loggedS) + settings.latenessS() + 1;
+        return new CarriedIdentities(List.of(key), leftS, batch.latestS(), packed.bytes());
     }
 
     public static void putFingerprint(long high, int low, Encoder out) {

@@ -8,13 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.backup.IdentityTransfer;
-import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.feed.LogEntry;
 import dev.switchyard.core.listing.EventCursor;
 import dev.switchyard.core.listing.EventPage;
 import dev.switchyard.core.listing.EventQuery;
 import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.core.partition.KeySeeds;
 import dev.switchyard.core.partition.WrittenLog;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.RowReader;
@@ -85,7 +85,7 @@ class LogArchiveTest {
             try {
                 archiver = archiver != null
                         ? archiver
-                        : new LogArchiver(SETTINGS, new IdentityKey(3, 4), archive, this, segmentBytes);
+                        : new LogArchiver(SETTINGS, new KeySeeds(3, 4), archive, this, segmentBytes);
                 return archiver.step(keptS);
             } catch (ArchiveException e) {
                 assertThat(e.isLasting()).as(e.getMessage()).isFalse();

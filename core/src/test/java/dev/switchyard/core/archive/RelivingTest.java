@@ -11,7 +11,6 @@ import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.IdentityTransfer;
-import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Jobs;
 import dev.switchyard.core.control.cluster.Retention;
@@ -172,6 +171,24 @@ class RelivingTest {
     }
 
     @Test
+    void anIdentityThatADuplicateRenewedComesWithThatTime() {
+        WrittenLog log = WrittenLog.random(1, 50, 20);
+        log.tick(40);
+        long renewedS = log.timeS() + 10;
+        log.renew(renewedS);
+        log.renew(renewedS - 1);
+        log.tick(1);
+        log.renew(renewedS + 1);
+        log.tick(LogArchiver.SEGMENT_S);
+        NewLogs logs = new NewLogs();
+
+        new Reliving(archive(log, log.timeS(), log.timeS() - 1), new Partitioner(1, 1, 1), KEY, logs)
+                .run(0, reachedS -> {});
+
+        assertThat(logs.pages).containsExactly(renewedS, renewedS + 1);
+    }
+
+    @Test
     void aHistoryWithBackfillsThatTheLogsLackIsNotRestored() {
         WrittenLog log = WrittenLog.random(1, 50, 20);
         log.tick(LogArchiver.SEGMENT_S);
@@ -298,7 +315,7 @@ class RelivingTest {
     private void copy(WrittenLog log, long keptS) {
         LogArchiver archiver = new LogArchiver(
                 SETTINGS,
-                new IdentityKey(3, 4),
+                OLD_KEY,
                 new ArchivedLog(store, OWNER, 0),
                 new LogArchiver.Source() {
                     @Override

@@ -2,6 +2,8 @@ package dev.switchyard.core.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.block.EventBlock;
+import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
@@ -108,6 +110,27 @@ public final class WrittenLog {
         settle();
         assertThat(IntStream.range(0, events.size()).mapToObj(replies.get(0)::get))
                 .allMatch(Verdict::isCounted);
+    }
+
+    /** As for a duplicate with that time. */
+    public void renew(long timeS) {
+        Fingerprints one = new Fingerprints();
+        one.add(timeS, timeS);
+        entries.add(new PartitionEntry.Barrier(-1).encode());
+        entries.add(new PartitionEntry.Batch(
+                        entries.size() - 1,
+                        0,
+                        timeS,
+                        0,
+                        null,
+                        List.of(),
+                        EventBlock.EMPTY,
+                        Backfill.NONE,
+                        List.of(),
+                        one.toBytes(Integer.MAX_VALUE))
+                .encode());
+        state.follow();
+        changeLeader();
     }
 
     public void tick(long seconds) {

@@ -8,10 +8,10 @@ import dev.switchyard.core.archive.ObjectStore;
 import dev.switchyard.core.archive.RestorePoint;
 import dev.switchyard.core.archive.SegmentHeader;
 import dev.switchyard.core.backup.IdentityTransfer;
-import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.feed.LogEntry;
 import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.core.partition.KeySeeds;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.control.ClusterLink;
@@ -75,7 +75,7 @@ final class LogCopy implements Copy {
 
         archiver = new LogArchiver(
                 settings,
-                new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow()),
+                new KeySeeds(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow()),
                 new ArchivedLog(store, owner, log),
                 new OwnReplica(charter, link, logs, log, store),
                 SEGMENT_BYTES);
