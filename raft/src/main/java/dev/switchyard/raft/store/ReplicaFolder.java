@@ -60,6 +60,9 @@ public record ReplicaFolder(Path path, GroupId group) {
     /** Starts a replica that belongs behind the gate. If only its identity was lost, it keeps its log, which may be the last copy. */
     public void rebuild(Identity identity, Position committed) throws IOException {
         if (Disk.exists(storage())) {
+            CommitMark mark = new CommitMark(commitMark());
+            mark.load();
+            mark.begin(committed);
             Disk.writeRecord(path.resolve("identity"), identity);
         } else {
             create(identity, () -> new CommitMark(commitMark()).begin(committed));

@@ -7,6 +7,7 @@ import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.message.ReplicaId;
 import dev.switchyard.raft.message.Report;
+import dev.switchyard.raft.store.CommitMark;
 import dev.switchyard.raft.store.ReplicaFolder;
 import dev.switchyard.raft.store.SetAside;
 import dev.switchyard.raft.store.Snapshots;
@@ -47,6 +48,18 @@ class ReplicaFolderTest {
 
         assertThat(copied.join()).isLessThan(MOST_FILES);
         assertThat(Disk.list(root)).isEmpty();
+    }
+
+    @Test
+    void aReplicaThatIsRebuiltBesideAnEmptyLogFolderKnowsThatItLacksEntries(@TempDir Path root) throws IOException {
+        ReplicaFolder folder = new ReplicaFolder(root, GroupId.partition(0));
+        Files.createDirectories(folder.storage());
+
+        folder.rebuild(new ReplicaFolder.Identity(new ReplicaId("a", 0), List.of()), new Position(2, 7));
+
+        CommitMark mark = new CommitMark(folder.commitMark());
+        mark.load();
+        assertThat(mark.committed()).isEqualTo(new Position(2, 7));
     }
 
     private static int fill(Path draft) {

@@ -42,6 +42,9 @@ final class KnownVersion {
 
     private void open(Saved saved) throws IOException {
         if (!release.supports(saved.clusterVersion())) {
+            if (release.number().equals(saved.release())) {
+                throw new MalformedException("this release cannot have written that version");
+            }
             throw new IOException(
                     "this is %s, but release %s left its data at cluster version %d; %s"
                             .formatted(

@@ -54,6 +54,15 @@ class KnownVersionTest {
     }
 
     @Test
+    void aVersionThatItsOwnWriterDoesNotSupportIsDamage() throws IOException {
+        start(NEW).hear(FOUNDED.routing());
+        Path file = folder.resolve("version.json");
+        Files.writeString(file, Files.readString(file).replace(":1", ":9"));
+
+        assertThat(start(NEW).get()).isEmpty();
+    }
+
+    @Test
     void aDamagedFileDoesNotStopTheNode() throws IOException {
         Files.writeString(folder.resolve("version.json"), "{\"cluster_ver");
         KnownVersion known = start(OLD);

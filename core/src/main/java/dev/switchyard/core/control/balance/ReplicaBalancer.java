@@ -120,6 +120,11 @@ public final class ReplicaBalancer {
         return isGone(roster, census, node, nowMs) || roster.draining(node);
     }
 
+    private boolean mustLeave(GroupId group, String node) {
+        return mustLeave(roster, census, node, nowMs)
+                || census.uselessForMs(group, node, nowMs) > Math.max(QUIET_MS, roster.replaceAfterS() * 1000);
+    }
+
     public Optional<Change.Moves> plan() {
         List<GroupId> led = roster.placement().keySet().stream()
                 .filter(leaders::containsKey)
@@ -132,8 +137,7 @@ public final class ReplicaBalancer {
         Collections.shuffle(still, new Random(nowMs));
         // The largest first, since the small ones fit in what they leave.
         still.stream()
-                .filter(group ->
-                        roster.nodesOf(group).stream().anyMatch(node -> mustLeave(roster, census, node, nowMs)))
+                .filter(group -> roster.nodesOf(group).stream().anyMatch(node -> mustLeave(group, node)))
                 .sorted(Comparator.comparingLong(group -> -room.bytesOf(group)))
                 .forEach(this::evacuate);
         // Evening out waits for repairs, and for every node, since one that is restarting will want its share back.
@@ -201,7 +205,7 @@ public final class ReplicaBalancer {
 
     private void evacuate(GroupId group) {
         for (String node : roster.nodesOf(group)) {
-            if (mustLeave(roster, census, node, nowMs) && movable(group, node)) {
+            if (mustLeave(group, node) && movable(group, node)) {
                 search(group, others(group, node), any -> true).ifPresent(to -> begin(group, node, to));
             }
         }

@@ -25,11 +25,14 @@ public final class NodeReports {
     private final Set<String> full = new TreeSet<>();
 
     private final Invitations invitations = new Invitations();
+    private final Map<GroupId, VotedOut> votedOut = new HashMap<>();
 
     private @Nullable SilentZones silentZones;
 
     /** Kept, because a round asks for each replica. */
     private record SilentZones(long rosterRevision, long atMs, Set<String> names) {}
+
+    private record VotedOut(String node, long sinceMs) {}
 
     public record Heard(Heartbeat beat, Map<GroupId, ReplicaStatus> replicas, long atMs, long upSinceMs) {
         public long clockOffsetMs() {
@@ -47,6 +50,7 @@ public final class NodeReports {
     public void hear(Heartbeat beat, long nowMs) {
         Map<GroupId, ReplicaStatus> replicas = new HashMap<>();
         beat.replicas().forEach(replica -> replicas.put(replica.group(), replica));
+        beat.replicas().stream().filter(ReplicaStatus::leading).forEach(lead -> noteVoteOut(lead, nowMs));
         silentZones = null;
         Heard before = up(beat.member().name(), nowMs);
         if (before == null || before.beat().process() != beat.process()) {
@@ -58,6 +62,22 @@ public final class NodeReports {
         } else {
             full.remove(beat.member().name());
         }
+    }
+
+    private void noteVoteOut(ReplicaStatus lead, long nowMs) {
+        String out = lead.votedOut();
+        if (out == null) {
+            votedOut.remove(lead.group());
+        } else {
+            votedOut.merge(
+                    lead.group(), new VotedOut(out, nowMs), (known, fresh) -> known.node.equals(out) ? known : fresh);
+        }
+    }
+
+    /** For how long it has been up and yet voted out, as with a disk that hangs. */
+    public long uselessForMs(GroupId group, String node, long nowMs) {
+        VotedOut out = votedOut.get(group);
+        return out == null || !out.node.equals(node) ? 0 : Math.min(nowMs - out.sinceMs, upForMs(node, nowMs));
     }
 
     public Invitations invitations() {

@@ -80,6 +80,21 @@ class MembershipTest {
     }
 
     @Test
+    void aNodeThatIsUpButStaysVotedOutIsReplacedToo() {
+        Rig rig = new Rig(Rig.members(6, 3), 22);
+        List<GroupId> held = rig.state.roster().groupsOn("n1");
+        rig.votedOut = "n1";
+        rig.copying = false;
+        rig.run(50);
+        assertThat(rig.state.roster().moves()).isEmpty();
+
+        rig.run(20);
+
+        assertThat(rig.state.roster().moves().keySet()).isNotEmpty().isSubsetOf(held);
+        assertThat(rig.state.roster().moves().values()).noneMatch(goal -> goal.contains("n1"));
+    }
+
+    @Test
     void aSilentZoneIsRebuiltOnlyAfterAQuarterOfAnHourAndOneCopyAtATime() {
         Rig rig = new Rig(Rig.members(6, 3), 22);
         rig.down.addAll(List.of("n0", "n3"));

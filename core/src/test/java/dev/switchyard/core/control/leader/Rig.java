@@ -114,6 +114,7 @@ final class Rig {
     boolean breaksBounds;
     ControlState state;
     ClusterClock clock;
+    String votedOut = "";
     ControlLeader leader;
     long nowMs;
     private long comparedS;
@@ -277,18 +278,24 @@ final class Rig {
             }
         });
         Map<String, List<ReplicaStatus>> statuses = new HashMap<>();
-        replicas.forEach((group, holders) ->
-                holders.forEach(node -> statuses.computeIfAbsent(node, none -> new ArrayList<>())
-                        .add(new ReplicaStatus(
-                                group,
-                                node.equals(leaders.get(group)),
-                                leaders.get(group),
-                                1,
-                                1,
-                                holders,
-                                List.of(),
-                                !(group.equals(GroupId.LEDGER) && behindInLedger.contains(node)),
-                                false))));
+        replicas.forEach((group, holders) -> holders.forEach(node -> statuses.computeIfAbsent(
+                        node, none -> new ArrayList<>())
+                .add(new ReplicaStatus(
+                        group,
+                        node.equals(leaders.get(group)),
+                        leaders.get(group),
+                        1,
+                        1,
+                        holders,
+                        List.of(),
+                        !(group.equals(GroupId.LEDGER) && behindInLedger.contains(node)) && !node.equals(votedOut),
+                        false,
+                        false,
+                        List.of(),
+                        holders.stream()
+                                .filter(holder -> holder.equals(votedOut))
+                                .findAny()
+                                .orElse(null)))));
         state.roster()
                 .moves()
                 .keySet()
