@@ -19,6 +19,8 @@ The two histories can use the same terms, so positions do not tell them apart. T
 - An empty A that hears C too ignores B's pledge, so no second history begins.
 - If the group has moved off C, that keeps its files and warns. The group goes on.
 
-**Left.** C's files go if the group has left all the nodes that C knows, or is moved onto C's node again.
+The first try failed on real nodes. There A and C had voted B out, and A took that pledge up again, which ended the old one.
+
+**Left.** The histories still mix if A reboots and meets C while B is down. C's files go if the group has left all the nodes that C knows, or is moved onto C's node again.
 
 **Tests.** The two in `VoteOutTest` that begin with `aSecondHistory`. Expected to fail: `VoteOutTest.aPartnerThatWasDeclaredGoneDoesNotGoOnWithAnEmptyDisk`.

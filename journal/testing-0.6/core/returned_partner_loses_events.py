@@ -16,6 +16,9 @@ def main():
         say("the sealed invoice has", bill())
         c.power_off(3); c.wipe(1); first, second = (3, 2) if CONTROL else (2, 3)
         c.start(first); c.start(1); time.sleep(30); c.start(second); until(c.settled, 40)
+        if "second history" in str(c.status().get("warnings")):
+            say("status:", c.status().get("warnings"), "the invoice:", bill())
+            c.wipe(1); c.wipe(2); c.start(1); c.start(2); until(lambda: c.cli("confirm-time", iso(time.time())) and c.settled(), 90)
         got, s = bill(), c.status(); say("running:", c.running(), "caught_up:", s.get("caught_up"), "warnings:", s.get("warnings"))
         return "1000 billed", f"{got} billed"
 run(main)

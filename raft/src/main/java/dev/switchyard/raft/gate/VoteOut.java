@@ -146,7 +146,9 @@ public final class VoteOut {
         // It cannot tell to which of two it had pledged. The other one will withdraw.
         boolean torn = !gate.isOpen() && inviters.size() + (exclusion.binds() ? 1 : 0) > 1;
 
-        Optional<Exclusion> step = recall(inviters);
+        // An old disk may take up the later era, but not one that may have gone on with its partner.
+        boolean mayHaveForked = superseded && (gate.isOpen() || reportOf(exclusion.partner(), peers) != null);
+        Optional<Exclusion> step = mayHaveForked ? Optional.empty() : recall(inviters);
         if (exclusion.binds()) {
             step = step.or(() -> end(peers, all));
             step = gate.isOpen() ? step.or(() -> advance(peers, own, durable)) : step;

@@ -254,8 +254,13 @@ final class ReplicaTicker {
         if (!replica.runs(engine)) {
             return; // The gate may have closed since, and this one would vouch for the next incarnation.
         }
-        answering = ReplicaId.nodesOf(
-                answers.stream().map(Report::replica).filter(Objects::nonNull).toList());
+        // A second history uses the same terms, so its entries would seem to fit this log.
+        long era = replica.promises().voteOut().exclusion().era();
+        answering = ReplicaId.nodesOf(answers.stream()
+                .filter(peer -> !peer.exclusion().stands() || peer.exclusion().era() >= era)
+                .map(Report::replica)
+                .filter(Objects::nonNull)
+                .toList());
         List<Report> reports = new ArrayList<>(answers);
         Report own = engine.report();
         reports.add(own);

@@ -32,7 +32,7 @@ final class RollCall {
 
     private static final String FORKED = "a machine that `declare-current` did without has begun a second history,"
             + " and only %1$s has what was accepted in the first. Stop this node and %2$s, and set the data of both aside."
-            + " Then start them empty, and run `switchyard declare-current` for each";
+            + " Then start them empty, and send again all that they have accepted";
 
     private final RatisReplica replica;
     private final VoteOut voteOut;

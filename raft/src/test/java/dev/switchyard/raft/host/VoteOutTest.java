@@ -4,6 +4,7 @@ import static dev.switchyard.raft.host.Hosts.ABC;
 import static dev.switchyard.raft.host.Hosts.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.store.LogFile;
 import dev.switchyard.raft.store.LogFolder;
 import dev.switchyard.raft.store.ReplicaFolder;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -105,10 +107,16 @@ class VoteOutTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSecondHistoryStopsWhenItMeetsTheFirstWhichCanThenGoOn(boolean survivorReboots) throws IOException {
+    @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+    void aSecondHistoryStopsWhenItMeetsTheFirstWhichCanThenGoOn(boolean survivorReboots, boolean partnerWasOut)
+            throws IOException {
         try (Hosts hosts = new Hosts(root).found()) {
+            goOnWithoutB(hosts);
+            if (partnerWasOut) {
+                await("b is out", () -> "b".equals(hosts.status("a").votedOut()));
+            }
             forkBesideA(hosts);
+            Position last = hosts.host("a").replica(hosts.group).running().last();
             if (survivorReboots) {
                 hosts.stop("a");
                 hosts.start("a");
@@ -122,16 +130,15 @@ class VoteOutTest {
             }
             await("nobody leads", () -> hosts.findLeader().isEmpty());
             hosts.assertNoLeaderIsElected();
+            hosts.assertNoLeaderIsElected();
+            assertThat(hosts.host("a").replica(hosts.group).running().last()).isEqualTo(last);
 
             hosts.stop("b", "c");
             for (String name : BC) {
                 hosts.wipe(name);
                 hosts.start(name).rejoin(hosts.group, ABC);
             }
-            await(
-                    "b asks for the word",
-                    () -> hosts.status("b").troubles().toString().contains("only one member has data"));
-            hosts.machine("b").replica.declareCurrent();
+            BC.forEach(name -> hosts.machine(name).replica.declareCurrent());
             hosts.append(1, 100);
             hosts.assertAllHeldBy(ABC);
         }
@@ -140,6 +147,7 @@ class VoteOutTest {
     @Test
     void aSecondHistoryThatHasMovedOnCannotRemoveTheLastCopyOfTheFirst() throws IOException {
         try (Hosts hosts = new Hosts(root).found()) {
+            goOnWithoutB(hosts);
             forkBesideA(hosts);
             hosts.start("d");
             hosts.machine(hosts.leader()).replica.moveTo(List.of("b", "c", "d")).join();
@@ -152,7 +160,6 @@ class VoteOutTest {
 
     /** Only a has the last acknowledged entry, and b and c have committed others without it. */
     private static void forkBesideA(Hosts hosts) throws IOException {
-        goOnWithoutB(hosts);
         hosts.assertAllHeldBy(List.of("a", "c"));
         await("a has heard the word", () -> numberOn(hosts, "a") == numberOn(hosts, "c"));
         hosts.isolate("a");
