@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -74,7 +75,9 @@ public final class ReplicaBalancer {
         this.nowMs = nowMs;
         leaders = census.leaders(nowMs);
         census.invitations().look(unanswered(), nowMs);
+        Set<String> votedOut = census.votedOutNodes();
         takers = roster.members().stream()
+                .filter(node -> !votedOut.contains(node.name()))
                 .filter(node -> takesWork(roster, census, node.name(), nowMs))
                 .filter(node -> !census.invitations().isPassedOver(node.name()))
                 .toList();

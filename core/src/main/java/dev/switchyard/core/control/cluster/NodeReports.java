@@ -74,6 +74,10 @@ public final class NodeReports {
         }
     }
 
+    public Set<String> votedOutNodes() {
+        return votedOut.values().stream().map(VotedOut::node).collect(Collectors.toSet());
+    }
+
     /** For how long it has been up and yet voted out, as with a disk that hangs. */
     public long uselessForMs(GroupId group, String node, long nowMs) {
         VotedOut out = votedOut.get(group);
