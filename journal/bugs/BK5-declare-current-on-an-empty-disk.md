@@ -8,8 +8,8 @@
 
 **Fix.** A rebuilt or damaged replica knows that it lacks entries, by its commit mark. Declaring one of an input log [marks the windows](BK6-given-up-entries-sealed-as-whole.md).
 
-**Still open** for an old copy of a disk, on which nothing shows that it is old, while the only other witness is gone. The command asks the operator to rule that out.
+Nothing shows that a copy of a disk is old. So any declaration for a log or ledger that is behind its gate puts all invoices so far in doubt, until `confirm-restore --corrections`. A lasting mark would spoil the usual case, a sound disk after a power cut. The node keeps the doubt in a file until control and the ledger have leaders, so a read in their first second can still pass.
 
 **Cost.** The windows are incomplete even if the disk that is left had everything, since nobody can tell.
 
-**Test.** `GivenUpEntriesTest.afterTwoDisksWereLost`.
+**Test.** `GivenUpEntriesTest.afterTwoDisksWereLost` and `afterTheLedgerHasGivenEntriesUpInvoicesWaitForTheOperatorsWord`.

@@ -8,7 +8,9 @@
 
 **Fix.** The node first has the ledger record a flaw, for all tenants and every window that is unsealed or could hold an early event. Only then does the log go on. No restatement ends that flaw. A new leader of control decides nothing until two nodes have called.
 
-**Not covered:** backfills among the lost entries, whose windows nobody knows; entries that the ledger itself gives up; and a cluster that is not finalized yet, where the command only says so.
+Lost backfills, and entries that the ledger itself gives up, can be of any window. They put [all invoices in doubt](BK5-declare-current-on-an-empty-disk.md).
+
+**Not covered:** a cluster that is not finalized yet, where the command only says so.
 
 **Cost.** A step and a cause of the second cluster version. After an election, commands wait some 100 ms longer.
 

@@ -4,7 +4,7 @@ All come from models' reading, and none was run.
 
 | Area | Lead |
 | --- | --- |
-| Replication | `Refiller` and `StrangerVotes.answerAtTheGate` are in no simulation. A stale member and an old copy of a second disk are two witnesses, until they reach the real group. Control moves no replica off a hung disk. `charter.json.found` outlives a founding by `touch`. `ViewCopy.save` does not retry, and `version.json` has no checksum. `events` and `audit` do not know of entries that were given up. |
+| Replication | `Refiller` and `StrangerVotes.answerAtTheGate` are in no simulation. A stale member and an old copy of a second disk are two witnesses, until they reach the real group. `charter.json.found` outlives a founding by `touch`. `events` and `audit` do not know of entries that were given up. |
 | Restores | A build that is caught after a restore marks none of the lost cluster's sealed windows. No archive has `JobVersion.replaced`, renewed identities, or the tolerance that backfills have used. Less parking room may stall a restore. Two waiting backfills with one id count once. |
 | Moves and S3 | `status` has no line for an unconfirmed restore. A cold `cluster` object stops archiving. The Apache client has not run behind a proxy. The chart's values for an archive were rendered, but have no test. A jumped restore leaves gaps in adjustments' positions: try the sink and a second backup. |
 | Backfills | Once a row's backfills together pass the tolerance, their order decides which the base bills. `TotalsSoFar` stops at 8 MiB of distinct members. A guard's base that retires takes the guard from later backfills. |

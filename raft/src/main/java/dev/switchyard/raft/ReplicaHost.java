@@ -44,6 +44,9 @@ public interface ReplicaHost extends AutoCloseable {
     /** Whether this node's replica is known to lack committed entries, as after damage or on a new disk. */
     boolean lacksEntries(GroupId group);
 
+    /** Whether it has yet to show that it has all that it acknowledged, which an old copy of a disk does not. */
+    boolean mayLackEntries(GroupId group);
+
     Map<GroupId, Replica> replicas();
 
     @Override

@@ -26,6 +26,7 @@ import dev.switchyard.server.audit.BackfillMender;
 import dev.switchyard.server.audit.BacklogRoute;
 import dev.switchyard.server.audit.RestateRoute;
 import dev.switchyard.server.control.ControlPlane;
+import dev.switchyard.server.control.DeclaredDoubt;
 import dev.switchyard.server.control.Vitals;
 import dev.switchyard.server.http.HttpLimits;
 import dev.switchyard.server.http.Route;
@@ -248,6 +249,7 @@ public final class Node implements AutoCloseable {
         clientPort.requireVersion(control::knownVersion);
         ingest.serve(clientPort, peerPort);
         ingest.giveUpSoonWhen(host::isCutOff);
+        control.onChange(new DeclaredDoubt(config, control, ledger)::recordSoon);
         host.onLeaderChange(ingest::leaderChanged);
 
         int port = config.self().port();

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,31 @@ class GivenUpEntriesTest {
     }
 
     @Test
+    void afterTheLedgerHasGivenEntriesUpInvoicesWaitForTheOperatorsWord() throws IOException {
+        try (TestCluster cluster = TestCluster.of(3, QUICK).start()) {
+            Window window = bill(cluster);
+            cluster.local().killAll();
+            for (String node : cluster.local().names()) {
+                deleteSegments(cluster.local().data(node).resolve("logs/ledger"));
+            }
+            startUntilWarned(cluster, "has lost committed entries");
+            declareUntilCaughtUp(cluster, cluster.local().names());
+            Supplier<Cli> export = () -> cluster.run(
+                    "export",
+                    "--from",
+                    Instant.ofEpochSecond(window.startS()),
+                    "--to",
+                    Instant.ofEpochSecond(window.endS()));
+
+            TestCluster.await("it is refused", () -> export.get().stderr().contains("confirm-restore --corrections"));
+            TestCluster.await("the word frees it", () -> {
+                cluster.done("confirm-restore", "--corrections");
+                return export.get().exitCode() == 0;
+            });
+        }
+    }
+
+    @Test
     void aRestatementCannotTakeAwayWhatWasBilledAndGivenUp() throws IOException {
         try (TestCluster cluster = TestCluster.of(3, QUICK).start()) {
             Window window = billAndGiveUp(cluster);
@@ -83,8 +109,15 @@ class GivenUpEntriesTest {
         return HttpUser.events("late", 30, Instant.ofEpochSecond(window.startS()));
     }
 
-    /** Returns a sealed window, whose backfills are adjustments. */
     private static Window billAndGiveUp(TestCluster cluster) throws IOException {
+        Window billed = bill(cluster);
+        sendAndKill(cluster);
+        giveUpTheLog(cluster);
+        return billed;
+    }
+
+    /** Returns a sealed window, whose backfills are adjustments. */
+    private static Window bill(TestCluster cluster) {
         HttpUser user = new HttpUser(cluster.api());
         Window window = Window.containing(10, cluster.status().logTime().getEpochSecond() + 10);
         user.awaitLogTime(Instant.ofEpochSecond(window.endS()));
@@ -93,20 +126,21 @@ class GivenUpEntriesTest {
         user.backfillNew(backfillsOf(window));
         TestCluster.await(
                 "all are billed", () -> new Biller(cluster).adjustments(null).size() == 60);
-        sendAndKill(cluster);
-        giveUpTheLog(cluster);
         return window;
+    }
+
+    private static void deleteSegments(Path replica) throws IOException {
+        try (Stream<Path> files = Files.walk(replica)) {
+            for (Path file : files.filter(each -> each.getFileName().toString().startsWith("log_"))
+                    .toList()) {
+                Files.delete(file);
+            }
+        }
     }
 
     private static void giveUpTheLog(TestCluster cluster) throws IOException {
         for (String node : cluster.local().names()) {
-            try (Stream<Path> files = Files.walk(logOf(cluster, node))) {
-                for (Path file : files.filter(
-                                each -> each.getFileName().toString().startsWith("log_"))
-                        .toList()) {
-                    Files.delete(file);
-                }
-            }
+            deleteSegments(logOf(cluster, node));
         }
         startUntilWarned(cluster, "has lost committed entries");
 

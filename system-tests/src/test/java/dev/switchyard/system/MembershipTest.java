@@ -1,11 +1,14 @@
 package dev.switchyard.system;
 
 import static dev.switchyard.system.TestCluster.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
 import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.load.Load;
 import dev.switchyard.load.LoadPlan;
 import dev.switchyard.load.generate.Shape;
+import dev.switchyard.storage.Folders;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Map;
@@ -42,6 +45,18 @@ class MembershipTest {
             Thread.sleep(2000);
             load.finish(Load.Until.FINAL, Duration.ofMinutes(1)).requireExact();
         }
+
+        CLUSTER.local().start("node-3");
+        CLUSTER.local().start("node-2");
+        await(
+                "the removed node says why it stays out",
+                () -> contentOf(CLUSTER.local().log("node-2").toFile()).contains("node-2 was removed"));
+        assertThat(CLUSTER.status().nodes()).hasSize(3);
+
+        CLUSTER.local().kill("node-2");
+        Folders.delete(CLUSTER.local().data("node-2"));
+        CLUSTER.local().start("node-2");
+        await("an empty one takes its name", () -> CLUSTER.status().nodes().size() == 4);
     }
 
     private static void awaitReplicas(String what, Predicate<Map<String, Integer>> holds) {

@@ -9,14 +9,14 @@ import picocli.CommandLine.Option;
 @Command(
         name = "confirm-restore",
         description = {
-            "Make invoices complete again after a backup was restored without --nothing-lost.",
+            "Make invoices complete again after a backup was restored without --nothing-lost, or after declare-current.",
             "The cluster cannot check what you confirm, and this cannot be undone."
         })
 public final class ConfirmRestoreCommand extends ClusterCommand {
     @Option(
             names = "--corrections",
             description =
-                    "The lost cluster made no backfill or restatement after its backup, or you accept their loss.")
+                    "The lost cluster made no backfill or restatement after its backup, and declare-current lost nothing; or you accept the loss.")
     private boolean corrections;
 
     @Option(

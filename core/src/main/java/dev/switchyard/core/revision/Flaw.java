@@ -31,7 +31,10 @@ public record Flaw(
         RESENDS("%s counts an event again if a lost cluster had it, and it is resent with a new time."
                 + " If no sender does that, or you accept it, run `switchyard confirm-restore --resends`"),
         LATE_START("%s may lack the stop of a level that a late event set before a patch defined it"),
-        LOST_ENTRIES("%s may lack accepted events, which `declare-current` gave up"),
+        LOST_ENTRIES("%s may lack accepted events, which `declare-current` gave up, or count their resends twice"),
+        DECLARED_DISK(
+                "%s may lack events, backfills or restatements, if `declare-current` was given an old or empty disk."
+                        + " If it was not, or you accept that, run `switchyard confirm-restore --corrections`"),
         UNREPLACED("%s may have rows of a replaced build, since a recompute was abandoned or had no log for it");
 
         private final String words;
@@ -55,14 +58,23 @@ public record Flaw(
                 null);
     }
 
+    /** For a log or a ledger that may have lost its last entries, which can have corrected any earlier window. */
+    public static Flaw ofDeclaredDisk(long nowS, Settings settings) {
+        return new Flaw(Cause.DECLARED_DISK, allBefore(nowS + settings.maxFutureS() + 1, settings), true, null);
+    }
+
+    private static Cells allBefore(long timeS, Settings settings) {
+        return Cells.overlapping(
+                Long.MIN_VALUE / EventFormat.NANOS_PER_SECOND, timeS, settings.windowsS(), Tenants.ALL);
+    }
+
     /**
      * What a backup cannot tell about the cluster that went on after it.
      *
      * @param resendsUntilS the old cluster would have known a resend with an earlier time, and the new one does not
      */
     public static List<Flaw> ofRestore(long backedUpS, long completeFromS, long resendsUntilS, Settings settings) {
-        Cells before = Cells.overlapping(
-                Long.MIN_VALUE / EventFormat.NANOS_PER_SECOND, backedUpS, settings.windowsS(), Tenants.ALL);
+        Cells before = allBefore(backedUpS, settings);
         Flaw corrections = new Flaw(Cause.LATER_CORRECTIONS, before, true, null);
         return resendsUntilS <= completeFromS
                 ? List.of(corrections)
@@ -75,7 +87,7 @@ public record Flaw(
 
     /** Whether nothing is known to be wrong, so that an operator's word ends it. */
     public boolean awaitsWord() {
-        return cause == Cause.LATER_CORRECTIONS || cause == Cause.RESENDS;
+        return cause == Cause.LATER_CORRECTIONS || cause == Cause.RESENDS || cause == Cause.DECLARED_DISK;
     }
 
     public Flaw with(Cells others) {

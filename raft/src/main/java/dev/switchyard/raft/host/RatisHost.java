@@ -301,6 +301,12 @@ public final class RatisHost implements ReplicaHost {
         return replica != null && replica.lacksEntries();
     }
 
+    @Override
+    public boolean mayLackEntries(GroupId group) {
+        RatisReplica replica = replica(group);
+        return replica != null && !replica.gate().isCaughtUp();
+    }
+
     void noteAskedFor(GroupId group) {
         askedFor.add(group);
     }

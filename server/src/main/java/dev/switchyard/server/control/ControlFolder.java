@@ -43,7 +43,7 @@ final class ControlFolder {
 
     /** Claims the folder, or refuses one that belongs to another cluster or node. */
     ControlFolder(NodeConfig config) throws IOException {
-        root = config.data().resolve("control");
+        root = rootIn(config.data());
         Disk.createFolder(jars());
         owner = new Owner(config.charter().clusterId(), config.self().name(), false);
         Owner found = Files.exists(ownerFile()) ? readOwner() : null;
@@ -93,6 +93,18 @@ final class ControlFolder {
 
     Path version() {
         return root.resolve("version.json");
+    }
+
+    static Path declaredIn(Path data) {
+        return rootIn(data).resolve("declared");
+    }
+
+    static Path tenureIn(Path data) {
+        return rootIn(data).resolve("tenure");
+    }
+
+    private static Path rootIn(Path data) {
+        return data.resolve("control");
     }
 
     Path charter() {

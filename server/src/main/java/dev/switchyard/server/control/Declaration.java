@@ -9,6 +9,7 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.server.ledger.LedgerClient;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,17 +22,21 @@ import java.util.function.Supplier;
 /** One {@code declare-current} on its node. An input log that gives entries up goes on only once the ledger has marked their windows. */
 final class Declaration {
     private final Command.DeclareCurrent command;
+    private final LocalReplicas local;
+    private boolean unproven;
     private final List<GroupId> opened = new ArrayList<>();
     private final Map<GroupId, Replica> intact = new TreeMap<>();
     private final Map<GroupId, Replica> lacking = new TreeMap<>();
 
     Declaration(Command.DeclareCurrent command, LocalReplicas local) {
+        this.local = local;
         this.command = command;
         local.replicas().forEach((group, replica) -> {
             if ((command.group() == null || group.equals(command.group()))
                     && (replica.status().lost()
                             || !replica.status().waitingFor().isEmpty())) {
                 (group.isPartition() && local.lacksEntries(group) ? lacking : intact).put(group, replica);
+                unproven |= !group.equals(GroupId.CONTROL) && local.mayLackEntries(group);
             }
         });
     }
@@ -39,6 +44,15 @@ final class Declaration {
     /** An empty node learns the time and the cluster's version only once control has a leader. */
     CompletableFuture<Outcome> run(
             LedgerClient ledger, Settings settings, LongSupplier timeS, Supplier<OptionalInt> version) {
+        unproven &= !version.get().equals(OptionalInt.of(ClusterVersion.FIRST));
+        try {
+            if (unproven) {
+                local.raiseDoubt();
+            }
+        } catch (IOException e) {
+            return CompletableFuture.completedFuture(
+                    Outcome.refused("nothing was changed, since " + command.node() + " cannot write: " + e));
+        }
         open(intact); // The ledger may be among them.
         if (lacking.isEmpty() || version.get().equals(OptionalInt.of(ClusterVersion.FIRST))) {
             open(lacking);
@@ -76,7 +90,8 @@ final class Declaration {
         String words = opened.isEmpty() && lacking.isEmpty()
                 ? "no such replica on " + command.node() + " waits at the gate"
                 : command.node() + "'s disk is taken as current for " + opened
-                        + ". Wipe a machine that was taken for gone before it starts again";
+                        + ". Wipe a machine that was taken for gone before it starts again"
+                        + (unproven ? ". Invoices so far wait for `switchyard confirm-restore --corrections`" : "");
         return opened.isEmpty() && !lacking.isEmpty()
                 ? Outcome.refused("nothing was changed" + more)
                 : Outcome.done(words + more, Map.of("groups", opened));

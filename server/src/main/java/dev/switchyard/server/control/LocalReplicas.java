@@ -13,6 +13,7 @@ import dev.switchyard.raft.ReplicaHost;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.runtime.BootFolder;
 import dev.switchyard.storage.identity.DiskIdentityStore;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -197,6 +198,14 @@ final class LocalReplicas {
 
     boolean lacksEntries(GroupId group) {
         return Objects.requireNonNull(host).lacksEntries(group);
+    }
+
+    void raiseDoubt() throws IOException {
+        DeclaredDoubt.raise(config.data());
+    }
+
+    boolean mayLackEntries(GroupId group) {
+        return Objects.requireNonNull(host).mayLackEntries(group);
     }
 
     Map<GroupId, Replica> replicas() {

@@ -12,6 +12,7 @@ import dev.switchyard.transport.Failures;
 import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcException;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -48,6 +49,7 @@ final class Poller implements AutoCloseable {
     private final NodeClock clock;
     private final MovedNodes moved;
     private final CharterCheck charter;
+    private final Tenure tenure;
     private final ScheduledExecutorService loop = Loops.start("control-poller");
     private final Set<String> polling = new HashSet<>();
     private volatile @Nullable String knocker;
@@ -68,7 +70,9 @@ final class Poller implements AutoCloseable {
             LocalReplicas steward,
             NodeClock clock,
             MovedNodes moved,
-            CharterCheck charter) {
+            CharterCheck charter)
+            throws IOException {
+        tenure = new Tenure(ControlFolder.tenureIn(config.data()), config.self().name(), copy.disk());
         this.charter = charter;
         this.moved = moved;
         this.config = config;
@@ -108,20 +112,27 @@ final class Poller implements AutoCloseable {
         List<String> peers = new ArrayList<>(
                 copy.get().roster().members().stream().map(moved::addressOf).toList());
         Collections.shuffle(peers);
-        Bytes has = charter.pack(copy.get().position());
+
         Stream<String> leads = Stream.concat(config.seeds().stream(), Stream.ofNullable(knocker));
         return CompletableFuture.allOf(Stream.concat(leads, peers.stream().limit(PEEKS))
                 .filter(peer -> !peer.equals(config.self().peerAddress()))
                 .distinct()
-                .map(peer -> rpc.call(peer, Methods.PEEK, PEEK_TIMEOUT, has)
-                        .thenAcceptAsync(reply -> copy.update(Methods.open(reply)), loop)
-                        .exceptionally(unanswered -> {
-                            if (Failures.of(unanswered).kind() == RpcException.Kind.DENIED) {
-                                noteObjection(peer, Failures.of(unanswered));
-                            }
-                            return null;
-                        }))
+                .map(peer -> peekAt(peer).exceptionally(unanswered -> {
+                    if (Failures.of(unanswered).kind() == RpcException.Kind.DENIED) {
+                        noteObjection(peer, Failures.of(unanswered));
+                    }
+                    return null;
+                }))
                 .toArray(CompletableFuture<?>[]::new));
+    }
+
+    private CompletableFuture<Void> peekAt(String peer) {
+        return rpc.call(
+                        peer,
+                        Methods.PEEK,
+                        PEEK_TIMEOUT,
+                        charter.pack(copy.get().position()))
+                .thenAcceptAsync(reply -> copy.update(Methods.open(reply)), loop);
     }
 
     /** Takes a {@link Founder#knock}. */
@@ -159,12 +170,41 @@ final class Poller implements AutoCloseable {
         }
     }
 
+    /** A heartbeat would make a removed node join again, so one that has been away first asks for the members. */
     private void poll(String address) {
-        if (polling.contains(address)) {
+        if (!polling.add(address)) {
+            return;
+        }
+        if (leader == null && tenure.hasBegun() && quietMs() >= NodeReports.DOWN_AFTER_MS) {
+            peekAt(address)
+                    .whenCompleteAsync(
+                            (known, failure) -> {
+                                // A leader that has lost its own copy gets a new one only by a heartbeat.
+                                if (failure == null || Failures.of(failure).kind() == RpcException.Kind.FAILED) {
+                                    sendHeartbeat(address);
+                                } else {
+                                    polling.remove(address);
+                                    failed(address, Failures.of(failure));
+                                }
+                            },
+                            loop);
+        } else {
+            sendHeartbeat(address);
+        }
+    }
+
+    private void sendHeartbeat(String address) {
+        if (tenure.hasEnded(copy.get().roster())) {
+            polling.remove(address);
+            failed(
+                    address,
+                    new RpcException(
+                            RpcException.Kind.DENIED,
+                            config.self().name()
+                                    + " was removed; to add it again, start it with an empty data folder"));
             return;
         }
         Bytes body = charter.pack(new Methods.Poll(copy.get().position(), steward.heartbeat()));
-        polling.add(address);
         rpc.call(address, Methods.POLL, POLL_TIMEOUT, body)
                 .whenComplete((reply, failure) -> loop.execute(() -> {
                     polling.remove(address);
@@ -184,6 +224,7 @@ final class Poller implements AutoCloseable {
         if (ticked) {
             heardMs = Loops.nowMs();
             objection = null;
+            tenure.hear(copy.get().roster());
         }
         if (ticked || leader == null) {
             leader = address;

@@ -48,6 +48,10 @@ final class ViewCopy {
         }
     }
 
+    Executor disk() {
+        return disk;
+    }
+
     View get() {
         return view;
     }

@@ -469,6 +469,11 @@ class ControlPlaneTest {
         }
 
         @Override
+        public boolean mayLackEntries(GroupId group) {
+            return true;
+        }
+
+        @Override
         public Set<GroupId> takeAskedFor() {
             return askedFor;
         }
