@@ -10,7 +10,7 @@
 
 **Cost.** For a new event, nothing but one comparison for its run. A duplicate takes one more probe in memory. A renewal takes 16 bytes of log and the room of one identity. An unchanged resend is renewed too, once, if its file may have been joined: any of up to 1.5 million identities from before a restart.
 
-**Left.** Nothing is renewed by a closed cluster, or for a time beyond `max-future`. A restore from the archive does not take renewals.
+**Left.** Nothing is renewed by a closed cluster, or for a time beyond `max-future`. The archive keeps renewals.
 
 **Test.** `RenewalTest`.
 
