@@ -6,8 +6,10 @@
 
 **Cause.** `RecomputeRules.waiveGuards` took a window for sealed only if every version had passed it. A window waits only for its own owners.
 
-**Fix.** It asks only about the candidate and the bases of its guards. If the stuck version is the base of an earlier ramp of the same candidate, later sealed windows still lose their guard.
+**Fix.** It asks only about the candidate and the bases of its guards that have unsealed windows.
+
+**Still open.** If an earlier ramp's base is stuck within that ramp, a later ramp's sealed windows lose their guard. A waiver would need a time for each base. That was not tried, and its test is expected to fail.
 
 **Cost.** None.
 
-**Test.** `RecomputeRulesTest.aWaiverLeavesSealedWindowsTheirGuardWhileAnotherVersionIsStuck`.
+**Test.** `RecomputeRulesTest.aWaiverLeavesSealedWindowsTheirGuardWhileAnotherVersionIsStuck`, and the two after it.

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -345,7 +346,8 @@ final class RecomputeRules {
         // Only its bases share its guarded windows, so no other version can have kept one from sealing.
         long throughS = recomputes().guards().stream()
                 .filter(terms -> terms.candidate().equals(version))
-                .mapToLong(terms -> sealedS.getOrDefault(terms.base(), Long.MAX_VALUE))
+                .flatMapToLong(terms -> LongStream.of(sealedS.getOrDefault(terms.base(), Long.MAX_VALUE))
+                        .filter(baseS -> baseS < recomputes().endsAtS(terms)))
                 .reduce(sealedS.getOrDefault(version, 0L), Math::min);
         long sealedUntilS = throughS - Math.max(state.settings.latenessS(), state.settings.graceS());
         LedgerOrder.Waiver waiver = state.timeline.routing().clusterVersion() < ClusterVersion.SECOND

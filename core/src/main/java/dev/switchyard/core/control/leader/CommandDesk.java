@@ -82,7 +82,8 @@ final class CommandDesk {
             reply.accept(Outcome.refused("too many commands are under way; try again"));
         } else {
             Open command = new Open(request, reply);
-            command.takenAtS = state.timeS();
+            // An earlier leader may have taken it at any time.
+            command.takenAtS = state.answer(request.id()) == null ? state.timeS() : 0;
             open.put(request.id(), command);
             submit(command);
         }

@@ -7,6 +7,7 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.LaterChanges;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.TrailEntry;
 import dev.switchyard.core.control.leader.Status.Phase;
 import dev.switchyard.core.timeline.GuardTerms;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Patches, recomputes and waivers that meet each other. */
 class RecomputeRulesTest {
@@ -44,6 +46,22 @@ class RecomputeRulesTest {
         rig.worker = (node, ok) -> ok.lane().version().endsWith("trial") && node.matches(nodes)
                 ? new WorkerReport(ok.lane(), ok.build(), false, "it does not load", 0, List.of(), 0)
                 : new WorkerReport(ok.lane(), ok.build(), true, null, 0, stuck, 0);
+    }
+
+    @Test
+    void aNewLeaderAlsoSaysThatARecomputeWasAbandoned() {
+        rig.frozenAtS.put(Lane.owner("v1"), rig.state.timeS() - 20);
+        Request recompute = new Request("resent", "ana", patch("2", true));
+        rig.send(recompute);
+        rig.run(3);
+        rig.done(new Command.Waive("v1"));
+        rig.failOver();
+        rig.run(3);
+
+        List<Outcome> replies = rig.send(recompute);
+        rig.runUntil(() -> !replies.isEmpty());
+
+        assertThat(replies.get(0).message()).endsWith("abandoned since");
     }
 
     @Test
@@ -239,6 +257,37 @@ class RecomputeRulesTest {
 
         assertThat(rig.state.timeline().routing().guardOf(sealed)).isNotNull();
         assertThat(rig.state.timeline().routing().guardOf(open)).isNull();
+    }
+
+    @Test
+    void aWaiverLeavesSealedWindowsTheirGuardThoughAnEarlierBaseGotStuckAfterItsRamp() {
+        waiveBesideAStuckEarlierBase(100);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a waiver has one time for all of its version's guards",
+            withExceptions = AssertionError.class)
+    void aWaiverLeavesSealedWindowsTheirGuardThoughAnEarlierBaseGotStuckInItsRamp() {
+        waiveBesideAStuckEarlierBase(0);
+    }
+
+    private void waiveBesideAStuckEarlierBase(int stuckAfterS) {
+        rig.deployed("v3");
+        rampAndRollBack();
+        rig.run(stuckAfterS);
+        long stuckAtS = rig.state.timeS();
+        rig.done(Command.RampSet.of("v3", 100, Command.By.BUCKETS));
+        rampAndRollBack();
+        Window sealed = Window.containing(60, rig.state.timeS());
+        rig.run(100);
+        rampAndRollBack();
+        rig.frozenAtS.put(Lane.owner("v1"), stuckAtS);
+        rig.run(1);
+
+        rig.done(new Command.Waive("v2"));
+
+        assertThat(rig.state.timeline().routing().guardOf(sealed)).isNotNull();
     }
 
     @Test
