@@ -9,6 +9,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeConsumerGroupsOptions;
 import org.apache.kafka.clients.admin.MemberDescription;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.GroupIdNotFoundException;
 
 /**
@@ -33,12 +34,36 @@ record GroupOwner(Admin admin, KafkaSettings settings, Predicate<String> isAnces
             if (id.startsWith(CLIENT_ID)
                     && !id.equals(CLIENT_ID + settings.clusterId())
                     && settings.topics().stream().anyMatch(parts::contains)) {
-                throw Failure.refused(
-                        ("a source of the cluster %s is in the group '%s', so each cluster would get only some"
-                                        + " of the events. Give this one its own --group, or stop that one")
-                                .formatted(id.substring(CLIENT_ID.length()), settings.group()));
+                throw sharedWith(id.substring(CLIENT_ID.length()));
             }
         }
+    }
+
+    /** Call it before joining. A member with its operator's client id names no cluster, so the offsets that it commits must tell. */
+    void refuseUnnamedMembers(Duration timeout) {
+        boolean anyReads = members(timeout).stream()
+                .filter(member -> !member.clientId().startsWith(CLIENT_ID))
+                .map(member -> member.assignment().topicPartitions())
+                .anyMatch(assigned -> assigned.isEmpty() || assigned.stream().anyMatch(this::isRead));
+        if (anyReads) {
+            Replies.await(admin.listConsumerGroupOffsets(settings.group()).partitionsToOffsetAndMetadata())
+                    .forEach((partition, offset) -> {
+                        String cluster = OffsetNote.of(offset).cluster().orElse(settings.clusterId());
+                        if (isRead(partition) && !cluster.equals(settings.clusterId())) {
+                            throw sharedWith(cluster);
+                        }
+                    });
+        }
+    }
+
+    private boolean isRead(TopicPartition partition) {
+        return settings.topics().contains(partition.topic());
+    }
+
+    private Failure sharedWith(String cluster) {
+        return Failure.refused(("a source of the cluster %s is in the group '%s', so each cluster would get only some"
+                        + " of the events. Give this one its own --group, or stop that one")
+                .formatted(cluster, settings.group()));
     }
 
     void refuseOtherOffsets(Collection<OffsetAndMetadata> offsets) {

@@ -92,7 +92,9 @@ public final class KafkaSource {
             compaction.run();
             GroupOwner owner = new GroupOwner(admin, settings, isAncestor);
             owner.refuseOtherMembers(START_PATIENCE); // Before it joins, or the other source would stop too.
+            owner.refuseUnnamedMembers(START_PATIENCE);
             new StartingOffsets(topics).bookmarkNewTopics();
+            topics.makeDeadLetters();
             new TopicRetention(admin, settings.bookmarkTopic()).liftDefaults();
             new TopicRetention(admin, settings.deadLetterTopic()).liftDefaults();
             try (DeadLetters deadLetters = new DeadLetters(settings)) {

@@ -75,21 +75,27 @@ final class StartingOffsets {
                     .forEach((partition, at) ->
                             starts.put(partition, OffsetNote.on(at, settings.clusterId(), topic.topicId())));
         }
+        // Otherwise it starts at offset 0, and names what is gone as a gap.
+        boolean skips = settings.start() != null && passesOverRecords(starts);
+        if (skips && known.mayHaveRunWithoutBookmarks()) {
+            throw cannotTell(topics, "the source sees no such topic, and may have run without it");
+        }
         try {
             bookmark(starts, topics);
         } catch (RetriableException e) {
             throw e;
         } catch (KafkaException e) {
-            // Otherwise it starts at offset 0, and names what is gone as a gap.
-            if (settings.start() != null && passesOverRecords(starts)) {
-                throw Failure.refused(
-                        ("group '%s' has no offsets in %s, and only the topic %s can tell whether it is new"
-                                        + " or Kafka has forgotten it. Let the source create, read, write and DescribeConfigs that topic, or set"
-                                        + " the group's offsets yourself (%s)")
-                                .formatted(
-                                        settings.group(), topics, settings.bookmarkTopic(), KafkaSource.describe(e)));
+            if (skips) {
+                throw cannotTell(topics, KafkaSource.describe(e));
             }
         }
+    }
+
+    private Failure cannotTell(Set<String> topics, String cause) {
+        return Failure.refused(("group '%s' has no offsets in %s, and only the topic %s can tell whether it is new"
+                        + " or Kafka has forgotten it (%s). If it is new, create that topic with one partition and cleanup.policy=compact, and let"
+                        + " the source read, write and DescribeConfigs it. Otherwise set the group's offsets yourself")
+                .formatted(settings.group(), topics, settings.bookmarkTopic(), cause));
     }
 
     private void bookmark(Map<TopicPartition, OffsetAndMetadata> starts, Set<String> topics) {

@@ -45,7 +45,12 @@ record Topics(Admin admin, KafkaSettings settings) {
                 throw Failure.refused("Kafka has no topic '" + topic + "' that this user may see");
             }
         }
-        makeDeadLetters();
+    }
+
+    /** A source makes the dead letters' topic only after it has tried to make that of the bookmarks. */
+    boolean mayHaveRunWithoutBookmarks() {
+        Set<String> existing = list();
+        return existing.contains(settings.deadLetterTopic()) && !existing.contains(settings.bookmarkTopic());
     }
 
     /** If it is missing. */

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 
@@ -51,14 +52,14 @@ final class Copier {
         long stored = 0;
         List<Change> page;
         do {
-            page = api.changes(schema.position(Schema.Position.WINDOWS), CHANGES_A_PAGE, wait)
-                    .changes();
+            long from = schema.position(Schema.Position.WINDOWS);
+            page = api.changes(from, CHANGES_A_PAGE, wait).changes();
             List<Change> wanted = wanted(page, logTime);
             storeSideBySide(wanted);
             stored += wanted.size();
             if (!page.isEmpty()) {
                 schema.advance(
-                        Schema.Position.WINDOWS, page.get(page.size() - 1).position());
+                        Schema.Position.WINDOWS, from, page.get(page.size() - 1).position());
                 sql.commit();
             }
         } while (page.size() == CHANGES_A_PAGE);
@@ -98,7 +99,8 @@ final class Copier {
     long copyAdjustments(long throughPosition, Instant logTime, Runnable withLast, Consumer<Boolean> withNew) {
         LongAdder stored = new LongAdder();
         AtomicBoolean restated = new AtomicBoolean();
-        AdjustmentPages.read(api, schema.position(Schema.Position.ADJUSTMENTS), throughPosition, null, page -> {
+        AtomicLong from = new AtomicLong(schema.position(Schema.Position.ADJUSTMENTS));
+        AdjustmentPages.read(api, from.get(), throughPosition, null, page -> {
             for (Adjustment adjustment : page.adjustments()) {
                 stage(adjustment, logTime);
                 if (adjustment.reason().equals("restated")) {
@@ -115,7 +117,7 @@ final class Copier {
                         "INSERT INTO adjustments (position, window_s, window_start, reason, version, at, state, "
                                 + Staging.LINE_COLUMNS
                                 + ") TABLE pg_temp.incoming_adjustments ON CONFLICT DO NOTHING");
-                schema.advance(Schema.Position.ADJUSTMENTS, page.next());
+                schema.advance(Schema.Position.ADJUSTMENTS, from.getAndSet(page.next()), page.next());
                 if (added > 0) {
                     withNew.accept(last);
                 }

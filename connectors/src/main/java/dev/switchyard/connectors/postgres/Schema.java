@@ -111,9 +111,11 @@ final class Schema {
         return Long.parseLong(feed(which.column));
     }
 
-    void advance(Position which, long position) {
-        String update = "UPDATE feed SET %1$s = greatest(%1$s, ?) WHERE cluster = ? AND windows = ?";
-        if (sql.update(update.formatted(which.column), position, cluster, selection.toString()) == 0) {
+    /** It stays if a change of the choice has set it back since the caller read it, even if that change was undone. */
+    void advance(Position which, long from, long position) {
+        String update =
+                "UPDATE feed SET %1$s = CASE WHEN %1$s >= ? THEN greatest(%1$s, ?) ELSE %1$s END WHERE cluster = ? AND windows = ?";
+        if (sql.update(update.formatted(which.column), from, position, cluster, selection.toString()) == 0) {
             throw taken();
         }
     }

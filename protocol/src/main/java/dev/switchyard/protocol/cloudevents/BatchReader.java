@@ -131,16 +131,29 @@ final class BatchReader {
 
     private void readEachLine() {
         int from = body.offset();
+        boolean afterBroken = false;
         for (int at = from; at <= body.end(); at++) {
             if (at == body.end() || body.array()[at] == '\n') {
                 // Files that were joined have a mark at the start of each.
                 Bytes line = Text.withoutByteOrderMark(new Bytes(body.array(), from, at - from));
-                if (!tryValues(line)) {
+                int before = count;
+                if (afterBroken && new JsonScanner(line).peek() >= 0 && closesValue(at)) {
+                    record(new InvalidEvent(
+                            "the line seems to be inside an event of many lines, which is not valid JSON", line));
+                } else if (tryValues(line)) {
+                    afterBroken &= count == before;
+                } else {
                     readAlone(line);
+                    afterBroken = true;
                 }
                 from = at + 1;
             }
         }
+    }
+
+    /** Whether what comes there can only follow a value that is inside another. */
+    private boolean closesValue(int at) {
+        return ",]}".indexOf(new JsonScanner(new Bytes(body.array(), at, body.end() - at)).peek()) >= 0;
     }
 
     private void readAlone(Bytes text) {

@@ -151,6 +151,14 @@ class CloudEventsTest {
     }
 
     @Test
+    void aLineInsideADamagedEventIsNotAnEvent() {
+        String text = event("a", "") + "\n{\"data\":{\"quotes\":[\n\n " + event("quoted", "") + "\r\n\n ]\n";
+
+        assertThat(only(CloudEvents.decodeLines(bytes(text), 10)).id()).isEqualTo("a");
+        assertThat(CloudEvents.decodeLines(bytes(text), 10).problems()).containsOnlyKeys(1, 2, 3);
+    }
+
+    @Test
     void aLineThatIsCutShortDoesNotSwallowTheNext() {
         DecodedEvents decoded = CloudEvents.decodeLines(bytes("{\"data\":\n" + event("a", "") + "\n\n{\"id\":\"x"), 10);
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.system.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -47,6 +48,10 @@ class KafkaGroupTest {
                     .contains("--accept-gap switchyard@" + BILLING.status().clusterId());
 
             copy.done("restore", data.resolve("backup"));
+            String ownId = "--config=" + Files.writeString(data.resolve("kafka.properties"), "client.id=ours");
+            Process unnamed = reading(source(BILLING, ownId));
+            assertThat(refusal(source(copy, ownId))).contains("is in the group 'switchyard'");
+            stop(reading(unnamed));
             stop(reading(source(copy)));
 
             String gap = "switchyard@" + copy.status().clusterId();
@@ -60,6 +65,12 @@ class KafkaGroupTest {
                     .allSatisfy(json -> assertThat(json).containsPattern("\"topic_id=[\\w-]+\""));
             admin.deleteConsumerGroups(List.of("switchyard")).all().get();
             assertThat(refusal(sourceOf("own", BILLING))).contains(gap);
+
+            // What a source leaves that has run without bookmarks, once its group is forgotten.
+            broker.createTopic("unmarked", 1, Map.of());
+            Path latest = Files.writeString(data.resolve("latest.properties"), "auto.offset.reset=latest");
+            assertThat(refusal(source(BILLING, "--group=forgotten", "--dead-letters=unmarked", "--config=" + latest)))
+                    .contains("may have run without it");
         }
     }
 

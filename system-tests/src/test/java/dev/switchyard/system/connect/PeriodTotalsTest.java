@@ -102,6 +102,26 @@ class PeriodTotalsTest {
     }
 
     @Test
+    void aSinkThatWasPausedDoesNotUndoTheRewindOfAnother() throws IOException {
+        Copy copy = copy("paused");
+        Instant first = sealed(copy, "calls", 1000);
+        copy.sink().exits(0);
+        sealed(copy, "calls", 1);
+        AtomicBoolean rewound = new AtomicBoolean();
+
+        copy.sinkInSteps(CHILDREN, postgres.url(), path -> {
+            if (path.equals("/v1/changes") && !rewound.getAndSet(true)) {
+                // As after --window was narrowed, and set back.
+                postgres.sql(
+                        "DELETE FROM paused.totals; DELETE FROM paused.windows; UPDATE paused.feed SET position = 0");
+            }
+        });
+        copy.sink().exits(0);
+
+        assertThat(copy.invoice(first, 4)).isEqualTo("calls 1000");
+    }
+
+    @Test
     void theSessionsStyleOfDatesDoesNotMoveThePeriod() throws Exception {
         Copy copy = copy("styled");
         Instant start = sealed(copy, "calls", 7);
