@@ -44,7 +44,7 @@ public final class TotalsSoFar implements RowSink {
     /**
      * For the tenants and meters of those rows.
      *
-     * @param exact false before the second cluster version. The owner's rows then stand for the base's, and a pending window has those of its final parts.
+     * @param exact false for a window from before the second cluster version. The owner's rows then stand for the base's, and a pending window has those of its final parts.
      */
     public static CompletableFuture<WindowSoFar> read(
             LedgerClient ledger, long smallestS, Window window, Bytes rows, boolean exact) {
@@ -76,14 +76,15 @@ public final class TotalsSoFar implements RowSink {
                         GuardedSides.none(GuardedSides.Certainty.ROUGH).plus(totals, totals), List.of()));
     }
 
+    /** Where the base's side is gone, so is the account, and the owner's backfills stand in too. */
     private CompletableFuture<WindowSoFar> withBothSides(Window window, Bytes rows) {
-
         Bytes own = totals.encode();
         Bytes base = ofBase.encode();
         return ledger.guardedSides(
                         window,
                         new Encoder().putRaw(rows).putRaw(own).putRaw(base).bytes())
-                .thenApply(sides -> new WindowSoFar(sides.plus(own, base), leeway));
+                .thenApply(sides -> new WindowSoFar(
+                        sides.plus(own, sides.certainty() == GuardedSides.Certainty.ROUGH ? own : base), leeway));
     }
 
     private static boolean isPending(WindowRows read) {

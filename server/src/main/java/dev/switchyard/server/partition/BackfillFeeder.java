@@ -217,7 +217,7 @@ final class BackfillFeeder implements Backfiller.Host {
 
     @Override
     public void totals(Window window, Bytes rows, Consumer<WindowSoFar> totals, Runnable failed) {
-        boolean withLeeway = timeline().routing().clusterVersion() >= ClusterVersion.SECOND;
+        boolean withLeeway = timeline().routing().at(window.startS()).clusterVersion() >= ClusterVersion.SECOND;
         deliver(
                 task(RECORD),
                 node.sender().totalsSoFar(node.settings().smallestS(), window, rows, withLeeway),

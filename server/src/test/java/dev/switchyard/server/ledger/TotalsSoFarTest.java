@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
+import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.rows.Row;
+import dev.switchyard.core.rows.RowKey;
+import dev.switchyard.core.rows.RowState;
+import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -16,7 +20,9 @@ import dev.switchyard.protocol.Window;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -44,6 +50,33 @@ class TotalsSoFarTest {
         assertThat(Row.merged(List.of(totals)))
                 .extracting(Row::meter, row -> row.value().intValueExact())
                 .containsExactly(tuple("calls", sum));
+    }
+
+    /** As after an upgrade or a restore. A base without that peak would have the guard roll back a sound ramp. */
+    @Test
+    void withNoAccountTheBaseHasTheOwnersBackfilledPeak() {
+        LedgerClient ledger = (LedgerClient) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {LedgerClient.class},
+                (proxy, method, call) -> CompletableFuture.completedFuture(
+                        method.getName().equals("guardedSides")
+                                ? GuardedSides.none(GuardedSides.Certainty.ROUGH)
+                                        .plus(peak(100), peak(100))
+                                : new AdjustmentSpan.Page(
+                                        AdjustmentBlock.backfilled(HOUR, "v2", peak(10_000)), 1, false)));
+
+        GuardedSides sides =
+                TotalsSoFar.read(ledger, 60, HOUR, peak(50), true).join().sides();
+
+        assertThat(Row.merged(List.of(sides.base())))
+                .extracting(Row::count, row -> row.value().intValueExact())
+                .containsExactly(tuple(2L, 10_000));
+    }
+
+    private static Bytes peak(long value) {
+        Encoder row = new Encoder().putRaw(new RowKey("peak", Aggregate.MAX, new TreeMap<>(), null).seriesOf("acme"));
+        new RowState().set(1, new Amount().set(value, 0)).write(row);
+        return row.bytes();
     }
 
     private static List<WindowRead> read(Window first, int count, RowSink sink, boolean hourIsFinal) {
