@@ -45,6 +45,35 @@ class GuardedBackfillsTest {
     }
 
     @Test
+    void aBackfillIsNotMeasuredAgainstThePriceThatTheBaseHadBeforeItsRecompute() {
+        Window window = guardedWindow(SURCHARGE, 10);
+        bills.run(8);
+        bills.backfill(twenty("acme", window));
+        bills.done(new Command.Patch("v1", null, Map.of("scale", "0.92"), null, true));
+        bills.done(new Command.Patch("v2", null, Map.of("scale", "0.92"), null, true));
+        bills.run(3);
+        bills.backfill(twenty("tiny", window));
+        bills.backfill(twenty("tiny", window));
+        assertThat(bills.invoice("acme", window)).isEqualByComparingTo("92");
+
+        bills.backfill(
+                bills.event("acme", "dear", window.startS(), 1), bills.event("tiny", "dear", window.startS(), 1));
+
+        assertThat(bills.invoice("acme", window))
+                .as("102.92 is not within a tenth of the base's")
+                .isEqualByComparingTo("92.92");
+        assertThat(bills.invoice("tiny", window))
+                .as("a row with only later backfills keeps its share")
+                .isEqualByComparingTo("194.92");
+    }
+
+    private Usage[] twenty(String tenant, Window window) {
+        return IntStream.range(0, 20)
+                .mapToObj(i -> bills.event(tenant, "e", window.startS(), 5))
+                .toArray(Usage[]::new);
+    }
+
+    @Test
     void oneTenantsForbiddenRowLeavesAnothersPriceAlone() {
         Window window = guardedWindow(Map.of("scale", "0.9", "surcharge_on", "dear"), 0, "calls=-20%..0%");
         bills.done(new Command.Rollback());

@@ -373,7 +373,7 @@ public final class BackfillStep {
                     rowsOf(billing, billing.biller).encode());
         }
         GuardedRows both = guardedRows(billing);
-        GuardedRows.Verdict whole = both.onTopOf(soFar.sides());
+        GuardedRows.Verdict whole = both.aloneFor(soFar.unaccounted(), both.onTopOf(soFar.sides()));
         if (finding.isEmpty() && whole.found().forbidden() > 0) {
             finding = Json.encode(new Breach(guard.number(), newestEpoch, whole.found()));
         }

@@ -7,6 +7,7 @@ import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.ledger.reply.OtherMembers;
 import dev.switchyard.core.rows.RowDifference;
 import dev.switchyard.core.rows.RowReader;
+import dev.switchyard.core.rows.RowShare;
 import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
@@ -82,6 +83,12 @@ public final class GuardedRows {
                 disputed(RowReader.rowsWhere(byShare, soFar.own()), own),
                 disputed(RowReader.rowsWhere(byShare, soFar.base()), base),
                 soFar.rest());
+    }
+
+    /** Nobody knows what is left of those rows' shares, so they must pass alone. */
+    Verdict aloneFor(Set<Long> unaccounted, Verdict others) {
+        return new Verdict(
+                row -> (unaccounted.contains(RowShare.meterOf(row)) ? alone : others).ofBase.test(row), others.found);
     }
 
     /** The rows that count. */

@@ -75,8 +75,9 @@ public final class CommitSender implements AutoCloseable {
     }
 
     /** See {@link TotalsSoFar}. */
-    public CompletableFuture<WindowSoFar> totalsSoFar(long smallestS, Window window, Bytes rows, boolean withLeeway) {
-        return TotalsSoFar.read(ledger, smallestS, window, rows, withLeeway);
+    public CompletableFuture<WindowSoFar> totalsSoFar(
+            long smallestS, Window window, Bytes rows, boolean withLeeway, long baseRecomputedS) {
+        return TotalsSoFar.read(ledger, smallestS, window, rows, withLeeway, baseRecomputedS);
     }
 
     /** While it has none, workers must not be fed. */

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Reads some of one window's rows with their adjustments, for the guard to measure a backfill's difference against. */
@@ -29,6 +30,7 @@ public final class TotalsSoFar implements RowSink {
     private static final long MOST_BYTES = 8 << 20;
 
     private final LedgerClient ledger;
+    private final long baseRecomputedS;
     private final Set<Long> meters = new HashSet<>();
     private final RowTable backfilled = new RowTable();
     private final RowTable totals = new RowTable();
@@ -36,9 +38,11 @@ public final class TotalsSoFar implements RowSink {
     private final RowTable ofBase = new RowTable();
 
     private final List<Leeway> leeway = new ArrayList<>();
+    private final Set<Long> unaccounted = new HashSet<>();
 
-    private TotalsSoFar(LedgerClient ledger) {
+    private TotalsSoFar(LedgerClient ledger, long baseRecomputedS) {
         this.ledger = ledger;
+        this.baseRecomputedS = baseRecomputedS;
     }
 
     /**
@@ -47,8 +51,8 @@ public final class TotalsSoFar implements RowSink {
      * @param exact false for a window from before the second cluster version. The owner's rows then stand for the base's, and a pending window has those of its final parts.
      */
     public static CompletableFuture<WindowSoFar> read(
-            LedgerClient ledger, long smallestS, Window window, Bytes rows, boolean exact) {
-        TotalsSoFar sink = new TotalsSoFar(ledger);
+            LedgerClient ledger, long smallestS, Window window, Bytes rows, boolean exact, long baseRecomputedS) {
+        TotalsSoFar sink = new TotalsSoFar(ledger, baseRecomputedS);
         sink.backfilled.addAll(rows);
         BitSet buckets = new BitSet();
         for (RowReader row = new RowReader(rows); row.next(); ) {
@@ -73,18 +77,24 @@ public final class TotalsSoFar implements RowSink {
                 .thenCompose(reads -> sink.adjust(all))
                 .thenApply(read -> sink.totals.encode())
                 .thenApply(totals -> new WindowSoFar(
-                        GuardedSides.none(GuardedSides.Certainty.ROUGH).plus(totals, totals), List.of()));
+                        GuardedSides.none(GuardedSides.Certainty.ROUGH).plus(totals, totals), List.of(), Set.of()));
     }
 
     /** Where the base's side is gone, so is the account, and the owner's backfills stand in too. */
     private CompletableFuture<WindowSoFar> withBothSides(Window window, Bytes rows) {
         Bytes own = totals.encode();
-        Bytes base = ofBase.encode();
+        Predicate<RowReader> standsIn = row -> unaccounted.contains(RowShare.meterOf(row));
+        Bytes base = new Encoder()
+                .putRaw(RowReader.rowsWhere(standsIn, own))
+                .putRaw(RowReader.rowsWhere(standsIn.negate(), ofBase.encode()))
+                .bytes();
         return ledger.guardedSides(
                         window,
                         new Encoder().putRaw(rows).putRaw(own).putRaw(base).bytes())
                 .thenApply(sides -> new WindowSoFar(
-                        sides.plus(own, sides.certainty() == GuardedSides.Certainty.ROUGH ? own : base), leeway));
+                        sides.plus(own, sides.certainty() == GuardedSides.Certainty.ROUGH ? own : base),
+                        leeway,
+                        unaccounted));
     }
 
     private static boolean isPending(WindowRows read) {
@@ -111,6 +121,11 @@ public final class TotalsSoFar implements RowSink {
     /** A mend changes only the owner's side. */
     private void add(AdjustmentBlock block) {
         add(0, block.rows());
+        if (block.atS() <= baseRecomputedS) {
+            for (RowReader row = new RowReader(block.rows()); row.next(); ) {
+                unaccounted.add(RowShare.meterOf(row));
+            }
+        }
         if (!block.restated()) {
             ofBase.addAll(RowReader.rowsWhere(row -> totals.hasSeriesOf(row) && !Leeway.holdsWhole(row), block.rows()));
         }

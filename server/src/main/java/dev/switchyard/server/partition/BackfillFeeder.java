@@ -217,10 +217,11 @@ final class BackfillFeeder implements Backfiller.Host {
 
     @Override
     public void totals(Window window, Bytes rows, Consumer<WindowSoFar> totals, Runnable failed) {
+        long baseRecomputedS = WindowSoFar.baseRecomputedS(window, timeline().routing(), node.settings());
         boolean withLeeway = timeline().routing().at(window.startS()).clusterVersion() >= ClusterVersion.SECOND;
         deliver(
                 task(RECORD),
-                node.sender().totalsSoFar(node.settings().smallestS(), window, rows, withLeeway),
+                node.sender().totalsSoFar(node.settings().smallestS(), window, rows, withLeeway, baseRecomputedS),
                 totals,
                 failed);
     }

@@ -42,7 +42,7 @@ class TotalsSoFarTest {
                                 : new AdjustmentSpan.Page(
                                         AdjustmentBlock.backfilled(HOUR, "v1", row("calls", 5)), 1, false)));
 
-        Bytes totals = TotalsSoFar.read(ledger, 60, HOUR, row("calls", 7), false)
+        Bytes totals = TotalsSoFar.read(ledger, 60, HOUR, row("calls", 7), false, Long.MIN_VALUE)
                 .join()
                 .sides()
                 .own();
@@ -65,8 +65,9 @@ class TotalsSoFarTest {
                                 : new AdjustmentSpan.Page(
                                         AdjustmentBlock.backfilled(HOUR, "v2", peak(10_000)), 1, false)));
 
-        GuardedSides sides =
-                TotalsSoFar.read(ledger, 60, HOUR, peak(50), true).join().sides();
+        GuardedSides sides = TotalsSoFar.read(ledger, 60, HOUR, peak(50), true, Long.MIN_VALUE)
+                .join()
+                .sides();
 
         assertThat(Row.merged(List.of(sides.base())))
                 .extracting(Row::count, row -> row.value().intValueExact())

@@ -165,7 +165,8 @@ final class BackfillHost implements Backfiller.Host {
                         node.cluster.charter.settings().smallestS(),
                         window,
                         rows,
-                        true)
+                        true,
+                        WindowSoFar.baseRecomputedS(window, timeline().routing(), node.cluster.charter.settings()))
                 .whenComplete((found, failure) ->
                         node.machine.after(0, failure == null ? () -> totals.accept(found) : failed));
     }
