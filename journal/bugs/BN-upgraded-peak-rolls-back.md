@@ -6,8 +6,8 @@
 
 **Cause.** [A fix](BN-backfill-gets-tolerance-twice.md) took the base's side of a largest, smallest or latest amount from `Leeway`. A window from before cluster version 2 or a restore has none, so the base lacked its earlier backfills.
 
-**Fix.** Where the owner's rows stand in for the base's, its backfills do too.
+**Fix.** Where the owner's rows stand in for the base's, its backfills do too. So they do in a row with backfills from a lost cluster, whose open window an archive has restored.
 
-**Cost.** None. Such a backfill must still pass alone.
+**Cost.** A backfill of such a row must pass alone.
 
 **Test.** `TotalsSoFarTest.withNoAccountTheBaseHasTheOwnersBackfilledPeak`.

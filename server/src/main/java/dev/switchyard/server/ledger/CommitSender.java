@@ -76,8 +76,8 @@ public final class CommitSender implements AutoCloseable {
 
     /** See {@link TotalsSoFar}. */
     public CompletableFuture<WindowSoFar> totalsSoFar(
-            long smallestS, Window window, Bytes rows, boolean withLeeway, long baseRecomputedS) {
-        return TotalsSoFar.read(ledger, smallestS, window, rows, withLeeway, baseRecomputedS);
+            long smallestS, Window window, Bytes rows, boolean withLeeway, long unaccountedThroughS) {
+        return TotalsSoFar.read(ledger, smallestS, window, rows, withLeeway, unaccountedThroughS);
     }
 
     /** While it has none, workers must not be fed. */

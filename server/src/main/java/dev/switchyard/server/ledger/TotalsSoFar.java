@@ -30,7 +30,7 @@ public final class TotalsSoFar implements RowSink {
     private static final long MOST_BYTES = 8 << 20;
 
     private final LedgerClient ledger;
-    private final long baseRecomputedS;
+    private final long unaccountedThroughS;
     private final Set<Long> meters = new HashSet<>();
     private final RowTable backfilled = new RowTable();
     private final RowTable totals = new RowTable();
@@ -40,9 +40,9 @@ public final class TotalsSoFar implements RowSink {
     private final List<Leeway> leeway = new ArrayList<>();
     private final Set<Long> unaccounted = new HashSet<>();
 
-    private TotalsSoFar(LedgerClient ledger, long baseRecomputedS) {
+    private TotalsSoFar(LedgerClient ledger, long unaccountedThroughS) {
         this.ledger = ledger;
-        this.baseRecomputedS = baseRecomputedS;
+        this.unaccountedThroughS = unaccountedThroughS;
     }
 
     /**
@@ -51,8 +51,8 @@ public final class TotalsSoFar implements RowSink {
      * @param exact false for a window from before the second cluster version. The owner's rows then stand for the base's, and a pending window has those of its final parts.
      */
     public static CompletableFuture<WindowSoFar> read(
-            LedgerClient ledger, long smallestS, Window window, Bytes rows, boolean exact, long baseRecomputedS) {
-        TotalsSoFar sink = new TotalsSoFar(ledger, baseRecomputedS);
+            LedgerClient ledger, long smallestS, Window window, Bytes rows, boolean exact, long unaccountedThroughS) {
+        TotalsSoFar sink = new TotalsSoFar(ledger, unaccountedThroughS);
         sink.backfilled.addAll(rows);
         BitSet buckets = new BitSet();
         for (RowReader row = new RowReader(rows); row.next(); ) {
@@ -121,7 +121,7 @@ public final class TotalsSoFar implements RowSink {
     /** A mend changes only the owner's side. */
     private void add(AdjustmentBlock block) {
         add(0, block.rows());
-        if (block.atS() <= baseRecomputedS) {
+        if (block.atS() <= unaccountedThroughS) {
             for (RowReader row = new RowReader(block.rows()); row.next(); ) {
                 unaccounted.add(RowShare.meterOf(row));
             }

@@ -6,6 +6,7 @@ import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backfill.WindowSoFar;
+import dev.switchyard.core.control.Past;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.revision.BackfillStanding;
 import dev.switchyard.core.revision.Head;
@@ -217,11 +218,13 @@ final class BackfillFeeder implements Backfiller.Host {
 
     @Override
     public void totals(Window window, Bytes rows, Consumer<WindowSoFar> totals, Runnable failed) {
-        long baseRecomputedS = WindowSoFar.baseRecomputedS(window, timeline().routing(), node.settings());
+        Past past = node.link().past();
+        long unaccountedThroughS = WindowSoFar.unaccountedThroughS(
+                window, timeline().routing(), past == null ? List.of() : past.ticks(), node.settings());
         boolean withLeeway = timeline().routing().at(window.startS()).clusterVersion() >= ClusterVersion.SECOND;
         deliver(
                 task(RECORD),
-                node.sender().totalsSoFar(node.settings().smallestS(), window, rows, withLeeway, baseRecomputedS),
+                node.sender().totalsSoFar(node.settings().smallestS(), window, rows, withLeeway, unaccountedThroughS),
                 totals,
                 failed);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
+import dev.switchyard.core.backfill.WindowSoFar;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.ledger.reply.Origin;
@@ -12,17 +13,18 @@ import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.rows.RowKey;
 import dev.switchyard.core.rows.RowState;
+import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,19 +55,22 @@ class TotalsSoFarTest {
     }
 
     /** As after an upgrade or a restore. A base without that peak would have the guard roll back a sound ramp. */
-    @Test
-    void withNoAccountTheBaseHasTheOwnersBackfilledPeak() {
+    @ParameterizedTest
+    @CsvSource({"ROUGH, false", "EXACT, true"})
+    void withNoAccountTheBaseHasTheOwnersBackfilledPeak(GuardedSides.Certainty inTime, boolean wasOpenWhenLost) {
+        List<Timeline.Run> lost = wasOpenWhenLost ? List.of(new Timeline.Run(HOUR.startS(), HOUR.endS())) : List.of();
+        long throughS = WindowSoFar.unaccountedThroughS(
+                HOUR, Timeline.founding("v1", false).routing(), lost, Settings.of(List.of(60L, 3600L), 4, 4, 1, 2));
         LedgerClient ledger = (LedgerClient) Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {LedgerClient.class},
                 (proxy, method, call) -> CompletableFuture.completedFuture(
                         method.getName().equals("guardedSides")
-                                ? GuardedSides.none(GuardedSides.Certainty.ROUGH)
-                                        .plus(peak(100), peak(100))
+                                ? GuardedSides.none(inTime).plus(peak(100), peak(100))
                                 : new AdjustmentSpan.Page(
                                         AdjustmentBlock.backfilled(HOUR, "v2", peak(10_000)), 1, false)));
 
-        GuardedSides sides = TotalsSoFar.read(ledger, 60, HOUR, peak(50), true, Long.MIN_VALUE)
+        GuardedSides sides = TotalsSoFar.read(ledger, 60, HOUR, peak(50), true, throughS)
                 .join()
                 .sides();
 

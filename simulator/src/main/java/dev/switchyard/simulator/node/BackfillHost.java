@@ -6,6 +6,7 @@ import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backfill.WindowSoFar;
+import dev.switchyard.core.control.Past;
 import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.partition.PartitionState;
@@ -160,13 +161,18 @@ final class BackfillHost implements Backfiller.Host {
 
     @Override
     public void totals(Window window, Bytes rows, Consumer<WindowSoFar> totals, Runnable failed) {
+        Past past = node.config().past();
         var unused = TotalsSoFar.read(
                         Calls.ledger(node.cluster, node.machine),
                         node.cluster.charter.settings().smallestS(),
                         window,
                         rows,
                         true,
-                        WindowSoFar.baseRecomputedS(window, timeline().routing(), node.cluster.charter.settings()))
+                        WindowSoFar.unaccountedThroughS(
+                                window,
+                                timeline().routing(),
+                                past == null ? List.of() : past.ticks(),
+                                node.cluster.charter.settings()))
                 .whenComplete((found, failure) ->
                         node.machine.after(0, failure == null ? () -> totals.accept(found) : failed));
     }
