@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.Command;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.simulator.check.Usage;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A recomputed window's backfills are mended once it has sealed. A plain patch in between bills no event again. */
@@ -49,6 +51,31 @@ class PatchBeforeMendTest {
 
         assertThat(bills.nowS()).isLessThan(window.endS());
         assertThat(bills.invoice("acme", window)).isEqualByComparingTo("1100");
+    }
+
+    @Test
+    void theBackfillsBeforeAndAfterARecomputeShareOneTolerance() {
+        bills.done(new Command.Deploy("v2", null, Map.of()));
+        bills.ramp(10);
+        Window window = bills.nextWindow();
+        bills.accept(IntStream.range(0, 60)
+                .mapToObj(i -> bills.event(i < 20 ? "acme" : "tiny", "e", window.startS(), 6))
+                .toArray(Usage[]::new));
+        bills.run(8);
+        Runnable backfill = () -> bills.backfill(
+                bills.event("acme", "dear", window.startS(), 1), bills.event("tiny", "dear", window.startS(), 1));
+        backfill.run();
+        bills.done(new Command.Patch("v2", null, Map.of("surcharge_on", "dear"), null, true));
+        bills.run(5);
+        backfill.run();
+        bills.run(3);
+        patch("v2", "1", false);
+
+        assertThat(bills.nowS()).isLessThan(window.endS());
+        assertThat(bills.invoice("acme", window))
+                .as("142 is not within a tenth of the base's")
+                .isEqualByComparingTo("122");
+        assertThat(bills.invoice("tiny", window)).isEqualByComparingTo("262");
     }
 
     @Test

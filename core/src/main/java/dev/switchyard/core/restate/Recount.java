@@ -72,6 +72,9 @@ final class Recount {
     private final boolean onlyBackfills;
     private final Predicate<RowReader> included;
     private @Nullable Build base;
+    /** Otherwise it speaks for the backfills after the mark too, so that all share one tolerance. */
+    private boolean isBasePatched;
+
     private @Nullable RecomputeMark mark;
     private final Map<Window, Origin> origins = new HashMap<>();
     private final Set<Window> restored = new HashSet<>();
@@ -102,6 +105,7 @@ final class Recount {
     /** Has the base of its windows' guard compute them too, and bill the rows that {@link GuardedRows} gives it. */
     Recount guardedBy(Build guardsBase) {
         base = guardsBase;
+        isBasePatched = !guardsBase.equals(node.builds().get(Build.versionOf(guardsBase.id())));
         return this;
     }
 
@@ -114,7 +118,7 @@ final class Recount {
     /** By version, the ids of the builds that compute it, and that no patch may have replaced. */
     Map<String, String> builds() {
         if (mark != null) {
-            return Map.of();
+            return base == null || isBasePatched ? Map.of() : Map.of(Build.versionOf(base.id()), base.id());
         }
         return base == null
                 ? Map.of(version, build.id())
@@ -221,7 +225,7 @@ final class Recount {
 
     /** Throws {@link RestateHost.TooLarge} if the piece does not fit. */
     Found differences(Piece piece, Cut cut) {
-        Supplier<WindowTables> replay = computeAgain(version, build, piece, cut);
+        Supplier<WindowTables> replay = computeAgain(version, build, piece, cut, mark);
         Map<Window, List<AdjustmentBlock>> earlier;
         WindowTables again;
         try {
@@ -233,7 +237,8 @@ final class Recount {
         String baseVersion = base == null ? version : Build.versionOf(base.id());
         WindowTables ofBase = base == null
                 ? again
-                : computeAgain(baseVersion, base, piece, cut).get();
+                : computeAgain(baseVersion, base, piece, cut, isBasePatched ? mark : null)
+                        .get();
         double fill = (double) Math.max(again.memoryBytes(), ofBase.memoryBytes())
                 / node.limits().pieceBytes();
         History history = cut.inheritedPosition() == 0 ? null : node.history();
@@ -256,6 +261,9 @@ final class Recount {
                 RowTable adjusted = adjusted(rows, blocks, Long.MAX_VALUE);
                 List<Bytes> kept = onlyBackfills || restored.contains(window) ? rows : List.of();
                 RowTable billed = again.of(window);
+                if (!isBasePatched) {
+                    billed = withLaterBackfills(billed, blocks);
+                }
                 Predicate<RowReader> byBase = row -> false;
                 if (base != null) {
                     GuardedRows both = guardedRows(window, piece, billed, ofBase.of(window));
@@ -263,13 +271,8 @@ final class Recount {
                     billed = both.billed(verdict);
                     byBase = verdict.ofBase();
                 }
-                RowTable wanted = wanted(kept, blocks, inherited, billed);
-                if (mark != null) {
-                    long position = mark.position();
-                    blocks.stream()
-                            .filter(block -> block.position() > position && !block.restated())
-                            .forEach(block -> wanted.addAll(block.rows()));
-                }
+                RowTable wanted =
+                        wanted(kept, blocks, inherited, isBasePatched ? withLaterBackfills(billed, blocks) : billed);
                 Bytes changed = RowReader.rowsWhere(included, RowDifference.between(adjusted, wanted));
                 if (piece.rows.cutsMeters() && piece.rows.distinctMeters() == null) {
                     changed = withoutMembers(changed, found.cutMeters);
@@ -288,6 +291,20 @@ final class Recount {
             }
         }
         return found;
+    }
+
+    /** Those after the mark, as they were billed. */
+    private RowTable withLaterBackfills(RowTable mended, List<AdjustmentBlock> blocks) {
+        if (mark == null) {
+            return mended;
+        }
+        long position = mark.position();
+        RowTable all = new RowTable();
+        all.addAll(mended.encode());
+        blocks.stream()
+                .filter(block -> block.position() > position && !block.restated())
+                .forEach(block -> all.addAll(block.rows()));
+        return all;
     }
 
     /** Backfills get what is left of their rows' shares, if that is known. */
@@ -406,12 +423,13 @@ final class Recount {
     }
 
     /** With just the backfilled events that the cut's adjustments hold, so that both sides count the same events. */
-    private Supplier<WindowTables> computeAgain(String name, Build code, Piece piece, Cut cut) {
+    private Supplier<WindowTables> computeAgain(
+            String name, Build code, Piece piece, Cut cut, @Nullable RecomputeMark until) {
         return node.startReplay(
                 name,
                 code,
                 IntStream.range(0, cut.cursors().size())
-                        .mapToObj(log -> mark == null ? cut.cursors().get(log) : mark.cursorOf(log))
+                        .mapToObj(log -> until == null ? cut.cursors().get(log) : until.cursorOf(log))
                         .map(cursor -> new Task.Scope(piece.span, piece.buckets, cursor, onlyBackfills))
                         .toList(),
                 piece.rows);
