@@ -28,6 +28,8 @@ final class LevelsRig {
 
     static final String LEVEL = "running";
 
+    private static final List<Long> SIZES_S = List.of(2L, 20L);
+
     private final World world = new World(new SplittableRandom(1), Simulation.START_MS, line -> {});
     private final Settings settings;
     private Simulation simulation;
@@ -38,17 +40,22 @@ final class LevelsRig {
     }
 
     LevelsRig(long latenessS, long maxFutureS, Map<String, String> firstJob, Map<Long, Long> keptS) {
-        this(latenessS, maxFutureS, 1, firstJob, keptS);
+        this(SIZES_S, latenessS, maxFutureS, 1, firstJob, keptS);
     }
 
     LevelsRig(long latenessS, long maxFutureS, int shards) {
-        this(latenessS, maxFutureS, shards, WITH_LEVELS, Map.of());
+        this(SIZES_S, latenessS, maxFutureS, shards, WITH_LEVELS, Map.of());
     }
 
-    private LevelsRig(
-            long latenessS, long maxFutureS, int shards, Map<String, String> firstJob, Map<Long, Long> keptS) {
+    LevelsRig(
+            List<Long> sizesS,
+            long latenessS,
+            long maxFutureS,
+            int shards,
+            Map<String, String> firstJob,
+            Map<Long, Long> keptS) {
         world.dwellsOnCorrections = true;
-        settings = new Settings(List.of(2L, 20L), latenessS, maxFutureS, 1, shards, 1, 1, shards, shards);
+        settings = new Settings(sizesS, latenessS, maxFutureS, 1, shards, 1, 1, shards, shards);
         simulation = new Simulation(world, settings, new Retention(600, keptS), 3, firstJob, null, null);
         world.runFor(10_000);
     }

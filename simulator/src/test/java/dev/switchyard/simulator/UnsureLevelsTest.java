@@ -10,10 +10,12 @@ import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.node.ApiCall;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class UnsureLevelsTest {
     private LevelsRig rig = new LevelsRig(10, 100, WITH_LEVELS, Map.of());
@@ -75,14 +77,55 @@ class UnsureLevelsTest {
     }
 
     @Test
-    void soDoesABackfilledOne() {
+    void aBackfilledStartFromBeforeThePatchIsUnknownToTheNewLevel() {
         long startS = patchAfter(0);
         rig.sealed(rig.nextLarge());
 
         assertThat(rig.send(startS, 3)).isEqualTo(Verdict.ADJUSTED);
 
         assertThat(billedNext()).isZero();
-        assertThat(rig.billed(usage(new Window(20, startS)), LEVEL)).isEqualTo(3);
+        assertThat(rig.billed(usage(new Window(20, startS)), LEVEL)).isZero();
+    }
+
+    @Test
+    void aBackfillFromBeforeThePatchChangesWhatALateStartSet() {
+        long startS = patchAfter(2);
+        rig.send(startS, 3);
+        assertThat(billedNext()).isEqualTo(40);
+
+        assertThat(rig.send(startS + 2, 5)).isEqualTo(Verdict.ADJUSTED);
+
+        assertThat(billedNext()).isEqualTo(100);
+    }
+
+    @Test
+    void aStartThatIsBackfilledJustAfterThePatchEndsAtAStopThatCameEarly() {
+        assertThat(billedAfterEarlyStop(0)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "without the log, a backfill's rows stand", withExceptions = AssertionError.class)
+    void soItDoesOnceTheLogIsGone() {
+        assertThat(billedAfterEarlyStop(800)).isZero();
+    }
+
+    private long billedAfterEarlyStop(long delayS) {
+        rig = new LevelsRig(List.of(20L), 10, 100, 1, WITH_LEVELS, Map.of());
+        rig.rampTo("plain", Map.of());
+        rig.nextLarge();
+        Window window = rig.nextLarge();
+        rig.send(window.startS() + 19, 0);
+        rig.awaitTime(window.startS() + 5);
+        rig.done(new Command.Patch("plain", null, WITH_LEVELS, null));
+        rig.sealed(rig.nextLarge());
+        for (long untilS = rig.nowS() + delayS; rig.nowS() < untilS; ) {
+            rig.nextLarge();
+        }
+        Verdict verdict = rig.send(window.startS() + 18, 3);
+        if (verdict != Verdict.ADJUSTED) {
+            throw new IllegalStateException("the backfill is " + verdict);
+        }
+        return billedNext();
     }
 
     @Test

@@ -35,7 +35,7 @@ class LateStartsTest {
     Path folder;
 
     @Test
-    void theLogGivesTheStopAndWithoutItInvoicesAreRefused() throws IOException {
+    void theLogGivesTheStopAndABackfillNeedsNoLog() throws IOException {
         Path file = folder.resolve("backup");
         Instant started;
         try (TestCluster old = TestCluster.of(3, SETTINGS).start()) {
@@ -64,7 +64,7 @@ class LateStartsTest {
                     .containsPattern(",level,,8\\b");
             send(next, "other", started, 8);
 
-            assertThat(exportSince(started, next).exits(1).stderr()).contains("before a patch defined it");
+            assertThat(exportSince(started, next).exits(0).stdout()).containsPattern(",level,,8\\b");
         }
     }
 

@@ -1,11 +1,9 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.Log;
-import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.ledger.table.RowSpace;
 import dev.switchyard.core.ledger.table.Share;
 import dev.switchyard.core.revision.LateStart;
-import dev.switchyard.core.revision.LateStarts;
 import dev.switchyard.core.revision.RevisionBook;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.rows.RowCheck;
@@ -27,7 +25,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -93,11 +90,7 @@ public final class LedgerState {
                 settings,
                 sealed.adjustments(),
                 new RevisionBook.Ledger(
-                        progress::timeS,
-                        progress::routing,
-                        restoration::leastPosition,
-                        guarding::leastBuilds,
-                        this::sealedBy));
+                        progress::timeS, progress::routing, restoration::leastPosition, guarding::leastBuilds));
         rootDesk = new ShardReportMerger(progress, book, shadows, archive, guarding, revisions.lateStarts());
     }
 
@@ -193,11 +186,6 @@ public final class LedgerState {
                 .map(mark -> Math.max(patch.firstS(), mark.window().startS()))
                 .distinct()
                 .forEach(fromS -> note(new LateStart(patch.epoch(), fromS, BucketSet.ALL, timeS() + 1)));
-    }
-
-    private Optional<LateStarts.Ancestor> sealedBy(Window window) {
-        return Optional.ofNullable(Era.thatSealed(window, restoration.eras(), settings))
-                .map(era -> new LateStarts.Ancestor(era.routing(), era.heads().toList()));
     }
 
     private void note(LateStart start) {

@@ -73,9 +73,17 @@ final class KeyWalk {
                 if (winner.ofSeveral()) {
                     unsure = winner;
                 }
-                set(size, stops ? null : winner, Math.max(timeNanos, checkpointNanos));
+                boolean holds = !stops && !precedesItsMeter(winner, size);
+                set(size, holds ? winner : null, Math.max(timeNanos, checkpointNanos));
             }
         }
+    }
+
+    /** A new meter knows nothing of what a backfill starts before it, however shortly. */
+    private boolean precedesItsMeter(Step start, int size) {
+        boolean backfilled =
+                start.totals() == Step.Totals.ADJUSTED && !start.replaces() && start.timeNanos() >= checkpointNanos;
+        return backfilled && stillHolding(size) == null && undefined.get(size).isAt(start.timeNanos());
     }
 
     void end() {

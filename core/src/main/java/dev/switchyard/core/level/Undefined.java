@@ -49,13 +49,15 @@ final class Undefined {
         return firstFrom(Math.max(fromNanos, definedAtNanos(level)));
     }
 
+    boolean isAt(long timeNanos) {
+        return firstFrom(timeNanos) == timeNanos;
+    }
+
     private long definedAtNanos(Step level) {
         long setNanos = level.timeNanos();
         for (Speaker before : beforePatches) {
             long patchNanos = LevelSpan.nanos(before.untilS());
-            if (LevelSpan.nanos(before.fromS()) <= setNanos
-                    && setNanos < patchNanos
-                    && firstFrom(setNanos) == setNanos) {
+            if (LevelSpan.nanos(before.fromS()) <= setNanos && setNanos < patchNanos && isAt(setNanos)) {
                 return patchNanos;
             }
         }

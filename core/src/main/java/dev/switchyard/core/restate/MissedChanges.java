@@ -41,6 +41,7 @@ final class MissedChanges {
     private final Cells cells;
     private final LevelPatch patch;
     private final Map<Key, Long> startsNanos = new HashMap<>();
+    private boolean anyInTime;
 
     private MissedChanges(RestateHost node, Order order) {
         this.node = node;
@@ -76,7 +77,15 @@ final class MissedChanges {
                         row -> meters.contains(row.meter()) && wasMissed(row, sizeS)));
             }
         });
-        recounts.forEach(recount -> recount.requirePossible(large, cut));
+        try {
+            recounts.forEach(recount -> recount.requirePossible(large, cut));
+        } catch (Obstacle e) {
+            // A backfill can come days after the log has gone. Its level was defined by then, so the rows stand.
+            if (anyInTime || !e.isRefusal()) {
+                throw e;
+            }
+            return List.of();
+        }
         return recounts;
     }
 
@@ -91,18 +100,19 @@ final class MissedChanges {
                 (int) ((untilS - first.startS()) / sizeS),
                 rows,
                 Long.MAX_VALUE,
-                (block, place) -> noteStarts(new Window(sizeS, first.startS() + place * sizeS), block));
+                (block, place) -> noteStarts(new Window(sizeS, first.startS() + place * sizeS), block, true));
         for (AdjustmentSpan left = new AdjustmentSpan(first, untilS, rows, cut.newest(), null); left != null; ) {
             AdjustmentSpan.Page page = node.firstPage(left);
-            page.blocks().forEach(block -> noteStarts(block.window(), block.rows()));
+            page.blocks().forEach(block -> noteStarts(block.window(), block.rows(), false));
             left = left.after(page);
         }
     }
 
-    private void noteStarts(Window window, Bytes rows) {
+    private void noteStarts(Window window, Bytes rows, boolean inTime) {
         for (RowReader row = new RowReader(rows); row.next(); ) {
             LevelChange start = LateStart.in(row, window, patch, routing, node.settings());
-            if (start != null) {
+            if (start != null && (inTime || start.timeS() >= patch.atS())) {
+                anyInTime |= inTime;
                 startsNanos.merge(new Key(row, start), start.timeNanos(), Math::min);
             }
         }

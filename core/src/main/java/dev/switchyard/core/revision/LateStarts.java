@@ -4,7 +4,6 @@ import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentKeys;
 import dev.switchyard.core.adjustment.SortedStore;
 import dev.switchyard.core.rows.LevelChange;
-import dev.switchyard.core.rows.LevelTotals;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.DefinedLevels;
@@ -25,9 +24,6 @@ import java.util.stream.Stream;
 
 /** Finds each {@link LateStart} as its row reaches the ledger, and orders the log searched for its key's next events. */
 public final class LateStarts {
-    /** A cluster that this one was restored from. */
-    public record Ancestor(Routing routing, List<Head> heads) {}
-
     private final Settings settings;
     private final RevisionBook.Ledger ledger;
     private final Revisions revisions;
@@ -65,13 +61,14 @@ public final class LateStarts {
         List<LateStart> found = new ArrayList<>();
         for (LevelPatch patch : patches()) {
             if (patch.reaches(window)) {
-                among(window, rows.get(), patch, ledger.routing().get(), tickS).ifPresent(found::add);
+                among(window, rows.get(), patch, patch.firstS(), tickS).ifPresent(found::add);
             }
         }
         return found;
     }
 
-    private Optional<LateStart> among(Window window, Bytes rows, LevelPatch patch, Routing routing, long tickS) {
+    private Optional<LateStart> among(Window window, Bytes rows, LevelPatch patch, long firstS, long tickS) {
+        Routing routing = ledger.routing().get();
         long beforeS = patch.atS() - 1;
         NavigableMap<Long, List<String>> defined = new DefinedLevels(routing, settings)
                 .of(Window.containing(window.sizeS(), Math.min(window.startS(), beforeS)), patch.version());
@@ -81,6 +78,7 @@ public final class LateStarts {
             LevelChange start = LateStart.in(row, window, patch, routing, settings);
             // Where a recompute has defined the level, it has recorded the stops too.
             if (start != null
+                    && start.timeS() >= firstS
                     && !Objects.requireNonNull(defined.floorEntry(Math.min(start.timeS(), beforeS)))
                             .getValue()
                             .contains(row.meter())) {
@@ -93,19 +91,12 @@ public final class LateStarts {
                 : Optional.of(new LateStart(patch.epoch(), fromS, BucketSet.of(buckets.stream()), tickS));
     }
 
-    /** If an earlier cluster sealed its window, the log that could tell is not here. */
+    /** One from before the patch itself starts nothing. */
     void backfilled(AdjustmentBlock block) {
-        Window window = block.window();
-        among(window, block::rows, 0).forEach(this::order);
-        Ancestor era = ledger.sealedBy().apply(window).orElse(null);
-        if (era != null && LevelTotals.hasLevel(block.rows())) {
-            LevelPatch.allIn(era.routing(), settings).stream()
-                    .flatMap(patch -> among(window, block.rows(), patch, era.routing(), 0).stream())
-                    .map(start -> unrestated(Cells.of(window, Tenants.of(start.buckets())), era.heads().stream()))
-                    .map(cells -> new Flaw(Flaw.Cause.LATE_START, cells, true, null))
-                    .filter(flaw -> flaw.cells().any() && !revisions.flaws.all().contains(flaw))
-                    .forEach(revisions.flaws::add);
-        }
+        patches().stream()
+                .filter(patch -> patch.reaches(block.window()))
+                .flatMap(patch -> among(block.window(), block.rows(), patch, patch.atS(), 0).stream())
+                .forEach(this::order);
     }
 
     /** For a shard, which gives no orders. */

@@ -96,6 +96,11 @@ public record Order(
                             + " `restate %s` with a version, or with --abandon to accept them")
                     .formatted(target.options());
         }
+        if (levelPatch != null && state == State.INHERITED) {
+            return ("a late event set the level %s before a patch defined it, and the log that has its stop was an earlier"
+                            + " cluster's. Run `restate %s --abandon`")
+                    .formatted(String.join(" or ", levelPatch.meters()), target.options());
+        }
         if (levelPatch != null) {
             return ("a late event set the level %s before a patch defined it, and the log is searched for its stop once %s has sealed."
                             + " If this lasts longer, run `restate %s` with a version, or with --abandon")

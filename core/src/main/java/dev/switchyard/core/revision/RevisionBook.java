@@ -14,11 +14,8 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
-import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -33,22 +30,12 @@ public final class RevisionBook {
      *
      * @param leastPosition new positions lie above it
      * @param leastBuilds by patched version, the oldest build whose adjustments are taken
-     * @param sealedBy empty unless an earlier cluster sealed the window
      */
     public record Ledger(
             LongSupplier timeS,
             Supplier<Routing> routing,
             LongSupplier leastPosition,
-            Supplier<Map<String, String>> leastBuilds,
-            Function<Window, Optional<LateStarts.Ancestor>> sealedBy) {
-        public Ledger(
-                LongSupplier timeS,
-                Supplier<Routing> routing,
-                LongSupplier leastPosition,
-                Supplier<Map<String, String>> leastBuilds) {
-            this(timeS, routing, leastPosition, leastBuilds, any -> Optional.empty());
-        }
-    }
+            Supplier<Map<String, String>> leastBuilds) {}
 
     private final Settings settings;
     private final Ledger ledger;

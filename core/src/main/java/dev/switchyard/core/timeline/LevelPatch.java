@@ -70,7 +70,7 @@ public record LevelPatch(long epoch, String version, String build, List<String> 
 
     /** The build before it has computed no event of a window that opens then or later, as far as is known by now. */
     public long missedUntilS(Routing routing, long nowS) {
-        return 1 + fence(routing).map(LedgerOrder::atS).orElse(Math.max(atS, nowS));
+        return 1 + Math.min(latestFenceS(), fence(routing).map(LedgerOrder::atS).orElse(Math.max(atS, nowS)));
     }
 
     /** The order that ended the commits of the build before it. */

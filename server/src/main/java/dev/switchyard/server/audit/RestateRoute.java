@@ -119,8 +119,9 @@ public final class RestateRoute implements AutoCloseable {
                                 "nothing was abandoned: a `restate` of these windows is taking effect already, or a later one came first. Once it has ended, restate them with the version that you want");
                     }
                     if (cut.due().stream()
-                            .anyMatch(order ->
-                                    order.recompute() == null && order.cells().meets(cells))) {
+                            .anyMatch(order -> order.recompute() == null
+                                    && order.levelPatch() == null
+                                    && order.cells().meets(cells))) {
                         throw new Problem(
                                 409,
                                 "a later `restate` of these windows came first; run it again if it is still wanted");
