@@ -16,7 +16,6 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where an operator lets a log go on without its last entries, no window passes for whole. */
 @Tag("long")
@@ -91,17 +90,11 @@ class GivenUpEntriesTest {
         }
     }
 
-    @ExpectedToFail(value = "a log does not know that it gave identities up", withExceptions = AssertionError.class)
     @Test
     void aBackfillThatWasBilledAndGivenUpIsNotBilledAgain() throws IOException {
         try (TestCluster cluster = TestCluster.of(3, QUICK).start()) {
-            List<String> verdicts;
-            try {
-                verdicts = new Biller(cluster).backfill(backfillsOf(billAndGiveUp(cluster)));
-            } catch (AssertionError e) {
-                throw new IllegalStateException("the set-up failed", e);
-            }
-            assertThat(verdicts).doesNotContain("adjusted");
+            List<String> verdicts = new Biller(cluster).backfill(backfillsOf(billAndGiveUp(cluster)));
+            assertThat(verdicts).containsOnly("too_late");
         }
     }
 

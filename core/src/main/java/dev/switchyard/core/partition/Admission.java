@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,7 +137,8 @@ final class Admission {
         }
 
         EarlierKeys.fold(run.count(), fingerprints.size(), remembered, inTime);
-        if (intake == Intake.RESENDS_ONLY && IntStream.range(0, run.count()).noneMatch(i -> remembered[i])) {
+        renewals.beginRun(intake.lacksRoom());
+        if (intake.lacksRoom() && IntStream.range(0, run.count()).noneMatch(i -> remembered[i])) {
             return Verdicts.of(Verdicts.Outcome.NO_ROOM);
         }
         // Log time stands still until an archive's events are in, so no limit that only time lifts may hold them back.
@@ -151,11 +153,12 @@ final class Admission {
             return Verdicts.split(partitioner, logTimeS);
         }
         if (closed && intake != Intake.LATE_LIST) {
-            return judgeOnlyResends(logTimeS, CLOSED);
+            // The last backup may be taken already, so only the next cluster can renew an identity.
+            return judgeOnlyResends(logTimeS, CLOSED, event -> !needsRenewal(event, logTimeS));
         }
-        if (intake == Intake.RESENDS_ONLY) {
+        if (intake.lacksRoom()) {
             // Identities go on expiring meanwhile, so a resend that had to wait with the new events could count again.
-            Verdicts verdicts = judgeOnlyResends(logTimeS, NO_ROOM);
+            Verdicts verdicts = judgeOnlyResends(logTimeS, NO_ROOM, event -> true);
             Arrays.fill(inTime, false);
             acceptNew(verdicts.codes(), logTimeS, draft);
             return verdicts;
@@ -211,11 +214,13 @@ final class Admission {
     }
 
     /** Senders keep an event that is unknown. One that was refused as too late would go on a list that no backup holds. */
-    private Verdicts judgeOnlyResends(long logTimeS, String why) {
+    private Verdicts judgeOnlyResends(long logTimeS, String why, IntPredicate answerable) {
         byte[] codes = new byte[run.count()];
         Map<Integer, String> details = new HashMap<>();
         for (int i = 0; i < codes.length; i++) {
-            Verdict verdict = !valid[i] ? Verdict.INVALID : remembered[i] ? Verdict.DUPLICATE : Verdict.UNKNOWN;
+            Verdict verdict = !valid[i]
+                    ? Verdict.INVALID
+                    : remembered[i] && answerable.test(i) ? Verdict.DUPLICATE : Verdict.UNKNOWN;
             codes[i] = verdict.code();
             if (verdict == Verdict.UNKNOWN) {
                 details.put(i, why);
@@ -330,17 +335,23 @@ final class Admission {
 
     /** A renewal covers every time up to the present, so that further resends seldom need another. */
     private void renewIfLater(int duplicate, long logTimeS) {
+        if (needsRenewal(duplicate, logTimeS)
+                && renewals.tryAdd(fingerprints.high(duplicate), fingerprints.low(duplicate))) {
+            latestNanos = Math.max(latestNanos, Math.max(run.timesNanos()[duplicate], EventFormat.nanos(logTimeS, 0)));
+        }
+    }
+
+    private boolean needsRenewal(int duplicate, long logTimeS) {
         long timeS = Math.floorDiv(run.timesNanos()[duplicate], EventFormat.NANOS_PER_SECOND);
         if (!renews || archived || timeS > logTimeS + settings.maxFutureS()) {
-            return;
+            return false;
         }
         for (int underKey = duplicate; underKey < fingerprints.size(); underKey += run.count()) {
             if (identities.heldThroughS(fingerprints, underKey) >= timeS) {
-                return;
+                return false;
             }
         }
-        renewals.add(fingerprints.high(duplicate), fingerprints.low(duplicate));
-        latestNanos = Math.max(latestNanos, EventFormat.nanos(Math.max(timeS, logTimeS), 0));
+        return true;
     }
 
     /** Puts each event that counts in its block. Those whose window has not opened are parked. */

@@ -16,6 +16,7 @@ final class Draft {
     int bytes;
 
     private final Deque<Waiting> waiting = new ArrayDeque<>();
+    private boolean urgent;
 
     /** The list must be empty. */
     Draft(long number, Fingerprints fingerprints) {
@@ -25,11 +26,17 @@ final class Draft {
 
     /** Refusals and duplicates wait too: each is only as good as the log that it was judged against. */
     void await(Verdicts verdicts, long nowMs, Consumer<Verdicts> reply) {
+        urgent = true;
+        awaitAnyEntry(verdicts, nowMs, reply);
+    }
+
+    /** It calls for no entry of its own. */
+    void awaitAnyEntry(Verdicts verdicts, long nowMs, Consumer<Verdicts> reply) {
         waiting.add(new Waiting(verdicts, nowMs, reply));
     }
 
     boolean isAwaited() {
-        return !waiting.isEmpty();
+        return urgent && !waiting.isEmpty();
     }
 
     void confirm() {

@@ -156,8 +156,12 @@ public final class PartitionLeader {
                     return new Deferred(admission.search(), run, prepared, intake, reply);
                 }
                 // That the log has split is, like a verdict, true only once the batches before it are valid.
-                draft.await(verdicts, nowMs, reply);
-                timer.arrived(nowMs, !inFlight.isEmpty());
+                if (intake == Intake.RESENDS_AT_TICK) {
+                    draft.awaitAnyEntry(verdicts, nowMs, reply);
+                } else {
+                    draft.await(verdicts, nowMs, reply);
+                    timer.arrived(nowMs, !inFlight.isEmpty());
+                }
             } catch (MalformedException e) {
                 reply.accept(Verdicts.of(Outcome.MALFORMED));
             }
@@ -207,7 +211,7 @@ public final class PartitionLeader {
         }
         boolean hasRoom = unrecorded.size() < MAX_KEPT_BACKFILLS
                 && unrecorded.tailSet(passedThrough, false).size() < MAX_UNRECORDED_BACKFILLS;
-        return hasRoom ? Verdict.ADJUSTED : Verdict.UNKNOWN;
+        return hasRoom && intake != Intake.BACKFILL_LATER ? Verdict.ADJUSTED : Verdict.UNKNOWN;
     }
 
     /**

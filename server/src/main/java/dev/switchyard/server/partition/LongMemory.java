@@ -32,6 +32,10 @@ final class LongMemory implements AutoCloseable {
         allowance = newest;
     }
 
+    void beginLeading() {
+        inheritance.doubt();
+    }
+
     long inheritedThroughS() {
         return inheritance.throughS();
     }

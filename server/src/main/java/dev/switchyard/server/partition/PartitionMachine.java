@@ -408,6 +408,7 @@ final class PartitionMachine implements ReplicatedMachine {
     private void leadIfElected() {
         Open current = open;
         if (elected && leadership == null && current != null && current.identities.isLoaded()) {
+            node.longMemory().beginLeading();
             Leadership started = new Leadership(partition, source(current), node, e -> unread(current, e));
             leadership = started;
             started.start();

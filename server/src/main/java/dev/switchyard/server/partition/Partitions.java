@@ -80,6 +80,8 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
     private static final int LEADERS_FOR_TURNS = 16;
     private static final int TURNS = 4;
     private static final long RECORDING_WAIT_MS = 2_000;
+
+    private static final long LEDGER_WAIT_MS = 1_000;
     /** A worker that keeps up is a tick or two behind. */
     private static final long LAGGING_S = 3;
     /** Longer than most pauses of the collector. */
@@ -166,7 +168,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
         IdentityKey key = new IdentityKey(charter.fingerprintKeyHigh(), charter.fingerprintKeyLow());
         helpers = new RunHelpers(key, CORES);
         TimelineFeed timeline = new TimelineFeed(config.self().name(), wall, link::latestRealTimeMs);
-        inheritance = new Inheritance(charter, ledger::inheritedThroughS);
+        inheritance = Inheritance.of(charter, ledger);
         AtomicInteger leading = new AtomicInteger();
         WorkerWarmUp workerWarmUp = new WorkerWarmUp(workers, link, () -> leading.get() > 0);
         warmUp.include(workerWarmUp::isRunning);
@@ -248,10 +250,10 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
     private CompletableFuture<Verdicts> backfill(int partition, Bytes events, Intake intake) {
         return inheritance
                 .learn()
+                .orTimeout(LEDGER_WAIT_MS, TimeUnit.MILLISECONDS)
                 .handle((learned, failure) -> failure == null)
-                .thenCompose(known -> known
-                        ? submit(partition, events, intake)
-                        : CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED)))
+                .thenCompose(known ->
+                        known ? submit(partition, events, intake) : submitOnlyTimely(partition, events, intake))
                 .thenCompose(verdicts -> IntStream.range(0, verdicts.codes().length)
                                 .anyMatch(event -> verdicts.get(event) == Verdict.ADJUSTED)
                         ? whenPassed(partition)
@@ -260,13 +262,20 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
                         : CompletableFuture.completedFuture(verdicts));
     }
 
+    private CompletableFuture<Verdicts> submitOnlyTimely(int partition, Bytes events, Intake intake) {
+        return intake == Intake.BACKFILL && inheritance.throughS() != Long.MAX_VALUE
+                ? submit(partition, events, Intake.BACKFILL_LATER)
+                : CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED));
+    }
+
     private CompletableFuture<Verdicts> submit(int partition, Bytes events, Intake intake) {
         PartitionMachine machine = machines.get(partition);
         if (machine == null || !machine.isLeading()) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
         }
-        boolean full = isFull(partition);
-        if (machine.followersLackRoom() || (full && intake == Intake.ARCHIVED)) {
+        Intake possible =
+                machine.followersLackRoom() ? Intake.RESENDS_AT_TICK : isFull(partition) ? Intake.RESENDS_ONLY : intake;
+        if (possible.lacksRoom() && intake == Intake.ARCHIVED) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NO_ROOM));
         }
         if (heldBytes.get() > maxHeldBytes) {
@@ -278,14 +287,14 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
         gauge.asked(partition, bytes);
         CompletableFuture<Verdicts> reply = new CompletableFuture<>();
         PreparedRun prepared = intake == Intake.ARCHIVED ? null : helpers.prepare(partition, events);
-        machine.submit(events, prepared, full ? Intake.RESENDS_ONLY : intake, verdicts -> {
+        machine.submit(events, prepared, possible, verdicts -> {
             if (prepared != null) {
                 helpers.answered(prepared, verdicts.outcome());
             }
             heldBytes.addAndGet(-bytes);
             // A log that is full is not slow, and moving its leader would not help.
             if (verdicts.outcome() == Verdicts.Outcome.JUDGED || verdicts.outcome() == Verdicts.Outcome.NO_ROOM) {
-                gauge.judged(Loop.nowMs() - askedMs);
+                gauge.judged(possible == Intake.RESENDS_AT_TICK ? 0 : Loop.nowMs() - askedMs);
             }
             reply.complete(verdicts);
         });

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,7 +34,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RenewalTest {
     private static final Settings SETTINGS = Settings.of(List.of(2L), 6, 10, 1, 1);
     private static final long START_S = 1_800_000_000;
-    private static final Allowance ALLOWANCE = new Allowance(40, Allowance.FOR_EVER_S, Model.AMPLE);
 
     private final List<DiskIdentityStore> stores = new ArrayList<>();
     private final List<PartitionState> replicas = new ArrayList<>();
@@ -41,6 +41,7 @@ class RenewalTest {
     private final List<Verdicts> replies = new ArrayList<>();
     private Timeline timeline =
             Timeline.founding("v1", false, ClusterVersion.SECOND).withTick(START_S);
+    private Allowance allowance = new Allowance(40, Allowance.FOR_EVER_S, Model.AMPLE);
     private PartitionLeader leader;
     private Intake intake = Intake.BACKFILL;
 
@@ -48,7 +49,7 @@ class RenewalTest {
     void open(@TempDir Path root) throws IOException {
         for (String name : List.of("a", "b")) {
             DiskIdentityStore store =
-                    DiskIdentityStore.open(root.resolve(name), null, -1, Model.host(() -> ALLOWANCE, Runnable::run));
+                    DiskIdentityStore.open(root.resolve(name), null, -1, Model.host(() -> allowance, Runnable::run));
             store.load(Runnable::run);
             stores.add(store);
             replicas.add(new PartitionState(SETTINGS, new IdentityKey(1, 2), store, Checkpoint.START));
@@ -118,6 +119,50 @@ class RenewalTest {
     }
 
     @Test
+    void withNoRoomForEntriesAResendIsAnsweredInThatOfTheNextTick() {
+        settle();
+        judge("e", START_S);
+        long entries = replicas.get(0).index();
+        intake = Intake.RESENDS_AT_TICK;
+
+        submit("e", START_S);
+        settle();
+        tick(1);
+
+        assertThat(replies.get(1).get(0)).isEqualTo(Verdict.DUPLICATE);
+        assertThat(replicas.get(0).index()).isEqualTo(entries + 1);
+    }
+
+    @Test
+    void aClosedLogLeavesADuplicateWithALaterTimeToTheNextCluster() {
+        settle();
+        judge("e", START_S);
+        timeline = timeline.withClosed(true, SETTINGS);
+        tick(25);
+
+        assertThat(judge("e", START_S)).isEqualTo(Verdict.DUPLICATE.code());
+        assertThat(judge("e", START_S + 25)).isEqualTo(Verdict.UNKNOWN.code());
+    }
+
+    @Test
+    void renewalsTakeLittleMoreRoomThanALogHas() {
+        List<String> ids = IntStream.range(0, 10_000).mapToObj(String::valueOf).toList();
+        allowance = new Allowance(86_400, Allowance.FOR_EVER_S, Model.AMPLE);
+        settle();
+        submit(ids, START_S);
+        intake = Intake.RESENDS_ONLY;
+
+        for (int round = 0; round < 30; round++) {
+            tick(20);
+            submit(ids, timeline.timeS());
+        }
+        settle();
+
+        assertThat(replies.get(30).codes()).containsOnly(Verdict.DUPLICATE.code());
+        assertThat(stores).map(DiskIdentityStore::size).containsOnly(260_000L);
+    }
+
+    @Test
     @ExpectedToFail(value = "a log without room goes on forgetting", withExceptions = AssertionError.class)
     void timeWithoutRoomDoesNotCountTowardRemember() {
         settle();
@@ -143,10 +188,16 @@ class RenewalTest {
     }
 
     private void submit(String id, long timeS) {
+        submit(List.of(id), timeS);
+    }
+
+    private void submit(List<String> ids, long timeS) {
         Encoder run = new Encoder();
         Bytes name = Bytes.utf8("n");
-        EventFormat.write(
-                run, EventFormat.nanos(timeS, 0), name, name, name, Bytes.utf8(id), new Amount(), Bytes.EMPTY);
+        for (String id : ids) {
+            EventFormat.write(
+                    run, EventFormat.nanos(timeS, 0), name, name, name, Bytes.utf8(id), new Amount(), Bytes.EMPTY);
+        }
         Deferred waiting = leader.submit(run.bytes(), intake, timeline.timeS() * 1000, 0, replies::add);
         while (waiting != null) {
             waiting.search().run();
