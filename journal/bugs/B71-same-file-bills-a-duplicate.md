@@ -10,8 +10,10 @@
 
 **Cost.** For a new event, nothing but one comparison for its run. A duplicate takes one more probe in memory. A renewal takes 16 bytes of log and the room of one identity. An unchanged resend is renewed too, once, if its file may have been joined: any of up to 1.5 million identities from before a restart.
 
-**Left.** Nothing is renewed by a closed cluster, or for a time beyond `max-future`. The archive keeps renewals.
+**Mended later.** A full log renewed without limit, and now stops after 250,000. A closed cluster answers `unknown` where it sees a later time, which leaves that to the next one. The archive keeps renewals, as it does a restore's identities, so a cluster that is restored with any looks events up under the old key too.
 
-**Test.** `RenewalTest`.
+**Left.** A duplicate past that limit, or with a time beyond `max-future`, is not renewed. To refuse it would only bring it back after its identity has gone, and to keep it until such a time would hold up all forgetting. A closed cluster that has restarted cannot see the times of small files, and answers `duplicate`: `unknown` there refused unchanged resends too.
+
+**Tests.** `RenewalTest`, and `RelivingTest.anIdentityThatADuplicateRenewedComesWithThatTime`.
 
 **What two older tests showed.** Renewals can fill a node, so that new events get 429, and an identity that is resent with ever later times never expires. `LongMemoryTest` now sizes its nodes by what they hold, and tries its new event before the resends fill them. `MovedIdentitiesTest` waits for the expiry without resending.

@@ -1,4 +1,4 @@
-# An outage by full disks counts toward `--remember` (open)
+# An outage by full disks counts toward `--remember` (half open)
 
 **Found by** a tester of the core, a model.
 
@@ -6,10 +6,10 @@
 
 **Cause.** Ticks go on, so identities expire. A run with any new event was refused whole.
 
-**Fix.** In part. A leader that lacks memory or disk now answers `duplicate` for the resends of such a run, and `unknown` for the rest. That did not end the reported case:
-by reading, once the followers' disks are into their reserve, no run is judged at all. Judging there would write to that reserve. Counting no served second without room would stop
-the forgetting by which a full log gets room again, so it needs a design.
+**Fix.** A log that lacks memory or disk answers `duplicate` for the resends of such a run, and `unknown` for the rest. If its followers are into their reserve, the answers wait for the next tick's entry, which is written anyway.
 
-**Cost.** Such a mixed request gets 503 in place of 429.
+**Open** for a sender that holds its resend back until there is room. To count no second without room would never end where identities themselves fill the node, since only forgetting frees it.
 
-**Test.** `AdmissionTest.withNoRoomAResendIsStillADuplicateAndARunWithANewEventAddsNothing`; and `RenewalTest.timeWithoutRoomDoesNotCountTowardRemember`, which is expected to fail.
+**Cost.** Such a mixed request gets 503 in place of 429, up to a second later.
+
+**Tests.** `AdmissionTest.withNoRoomAResendIsStillADuplicateAndARunWithANewEventAddsNothing` and `RenewalTest.withNoRoomForEntriesAResendIsAnsweredInThatOfTheNextTick`. `timeWithoutRoomDoesNotCountTowardRemember` is expected to fail.

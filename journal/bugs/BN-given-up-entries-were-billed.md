@@ -8,8 +8,10 @@
 
 **Fix.** No window up to the end of that flaw is computed again from the logs. A lost backfill can be for any of them.
 
-**Open.** The log has lost those identities, so it takes a resend with backfill for new. `events` and `audit` also take the log for whole. The log would have to record its gap, and answer `may_have_counted`. The ledger alone could only mark every later backfill of an earlier window, which would spoil sound invoices for good.
+The log has lost those identities too. So a node asks the ledger for such flaws whenever it begins to lead a log, and a late event from before the marked windows then gets `may_have_counted`. Later ones may be backfilled, since their windows are marked.
 
-**Cost.** After such a loss, earlier windows can be corrected only by backfills.
+**Open.** `events` and `audit` still take the log for whole.
 
-**Test.** `GivenUpEntriesTest.aRestatementCannotTakeAwayWhatWasBilledAndGivenUp`. `aBackfillThatWasBilledAndGivenUpIsNotBilledAgain` is expected to fail.
+**Cost.** After such a loss, earlier windows cannot be corrected. In any cluster, a new leader's backfills get `unknown` until the ledger has answered.
+
+**Tests.** `GivenUpEntriesTest.aRestatementCannotTakeAwayWhatWasBilledAndGivenUp` and `aBackfillThatWasBilledAndGivenUpIsNotBilledAgain`.
