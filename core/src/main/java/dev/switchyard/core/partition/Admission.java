@@ -154,7 +154,8 @@ final class Admission {
         }
         if (closed && intake != Intake.LATE_LIST) {
             // The last backup may be taken already, so only the next cluster can renew an identity.
-            return judgeOnlyResends(logTimeS, CLOSED, event -> !needsRenewal(event, logTimeS));
+            return judgeOnlyResends(
+                    logTimeS, CLOSED, event -> !needsRenewal(event, logTimeS) || heldThroughS(event) == Long.MIN_VALUE);
         }
         if (intake.lacksRoom()) {
             // Identities go on expiring meanwhile, so a resend that had to wait with the new events could count again.
@@ -343,15 +344,16 @@ final class Admission {
 
     private boolean needsRenewal(int duplicate, long logTimeS) {
         long timeS = Math.floorDiv(run.timesNanos()[duplicate], EventFormat.NANOS_PER_SECOND);
-        if (!renews || archived || timeS > logTimeS + settings.maxFutureS()) {
-            return false;
-        }
+        return renews && !archived && timeS <= logTimeS + settings.maxFutureS() && heldThroughS(duplicate) < timeS;
+    }
+
+    /** As {@link IdentityLookup#heldThroughS}, under any key. */
+    private long heldThroughS(int duplicate) {
+        long heldS = Long.MIN_VALUE;
         for (int underKey = duplicate; underKey < fingerprints.size(); underKey += run.count()) {
-            if (identities.heldThroughS(fingerprints, underKey) >= timeS) {
-                return false;
-            }
+            heldS = Math.max(heldS, identities.heldThroughS(fingerprints, underKey));
         }
-        return true;
+        return heldS;
     }
 
     /** Puts each event that counts in its block. Those whose window has not opened are parked. */
