@@ -1,6 +1,7 @@
 package dev.switchyard.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.protocol.Settings;
@@ -93,8 +94,10 @@ class GivenUpEntriesTest {
     @Test
     void aBackfillThatWasBilledAndGivenUpIsNotBilledAgain() throws IOException {
         try (TestCluster cluster = TestCluster.of(3, QUICK).start()) {
-            List<String> verdicts = new Biller(cluster).backfill(backfillsOf(billAndGiveUp(cluster)));
-            assertThat(verdicts).containsOnly("too_late");
+            List<?> billed = backfillsOf(billAndGiveUp(cluster));
+            Biller biller = new Biller(cluster);
+            assertThatThrownBy(() -> biller.backfill(billed)).hasMessageContaining("HTTP status 422");
+            assertThat(biller.adjustments(null)).hasSize(60);
         }
     }
 
