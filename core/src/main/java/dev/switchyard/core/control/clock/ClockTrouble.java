@@ -25,6 +25,15 @@ public record ClockTrouble(boolean stopped, long clocksAheadMs, String message) 
                         + CONFIRM.formatted(clocks));
     }
 
+    static ClockTrouble disputed(long byMs) {
+        return new ClockTrouble(
+                false,
+                byMs,
+                ("Log time may be %s behind: a node's wall clock and uptime say so, and the other nodes' clocks do not."
+                                + " Compare the clocks with a watch, and put the wrong ones right.")
+                        .formatted(span(byMs)));
+    }
+
     static ClockTrouble longOutage(long forMs, Instant clocks) {
         return new ClockTrouble(
                 true,

@@ -27,6 +27,9 @@ public final class ClusterClock {
     static final long AGREEMENT_MS = 1000;
     /** A larger step is a jump. A witness can be off by as much as two clocks that agree. */
     static final long JUMP_MS = 2 * AGREEMENT_MS;
+    /** Further than a late heartbeat explains. */
+    private static final long DISPUTE_MS = 10_000;
+
     /** The longest outage that wall clocks alone can end. Clocks that are this fast still leave the default lateness some room. */
     private static final long UNSYNCHRONIZED_MS = 10 * 60_000;
     /** The longest that ends by itself when a kernel vouches for the clocks, but no node for the outage's length. */
@@ -46,6 +49,7 @@ public final class ClusterClock {
     private ClockNews.Basis basis = ClockNews.Basis.GUESS;
     private @Nullable ClockTrouble trouble;
     private boolean keptByTicks;
+    private long votedAtMs;
 
     public ClusterClock(Settings settings) {
         harmlessMs = Math.max(LEAST_TRUST_MS, settings.latenessS() * 1000);
@@ -77,7 +81,8 @@ public final class ClusterClock {
     public void vote(Readings readings, long logTimeS, long nowMs) {
         votedMs = median(readings.clocksMs());
         long loggedMs = logTimeS * 1000 - nowMs;
-        long latestMs = latestMs(readings, logTimeS, loggedMs);
+        long latestMs = latestMs(readings, logTimeS, loggedMs, nowMs - votedAtMs);
+        votedAtMs = nowMs;
         keptByTicks = false;
         boolean confirmed = isVoteNear(confirmedMs);
         trouble = null;
@@ -102,11 +107,14 @@ public final class ClusterClock {
         }
     }
 
-    /** The time may always run on. But how long ago the last tick was, a new leader knows only by its own elapsed time. */
-    private long latestMs(Readings readings, long logTimeS, long loggedMs) {
-        long soFarMs = offsetMs.orElse(Long.MAX_VALUE);
-        long runningOnMs =
-                logTimeS > 0 && (keptByTicks || offsetMs.isEmpty()) ? Math.min(soFarMs, loggedMs + JUMP_MS) : soFarMs;
+    /** The time may run on. But a new leader, or one that has not looked for a while, knows only its own elapsed time, which may have leapt. */
+    private long latestMs(Readings readings, long logTimeS, long loggedMs, long sinceVoteMs) {
+        long runningOnMs = offsetMs.orElse(Long.MAX_VALUE);
+        if (logTimeS > 0 && (keptByTicks || offsetMs.isEmpty())) {
+            runningOnMs = Math.min(runningOnMs, loggedMs + JUMP_MS);
+        } else if (logTimeS > 0 && sinceVoteMs > JUMP_MS) {
+            runningOnMs -= sinceVoteMs;
+        }
         return Math.max(runningOnMs, readings.reachedMs().orElse(Long.MIN_VALUE));
     }
 
@@ -137,12 +145,26 @@ public final class ClusterClock {
             trouble = ClockTrouble.jumped(votedMs.getAsLong() - offsetMs.getAsLong(), voted(nowMs));
         } else if (behindLog) {
             trouble = ClockTrouble.aheadOfClocks(behindLogMs);
+        } else {
+            trouble = dispute(readings);
         }
         if (isNear(offsetMs.getAsLong(), readings.witnessesMs())) {
             basis = ClockNews.Basis.WITNESSES;
         } else if (firm && isVoteNear(offsetMs) && (confirmed || !behindLog)) {
             basis = ClockNews.Basis.CLOCKS;
         }
+    }
+
+    /** A machine that has gained looks just like one that ran on while the others' clocks stood still. */
+    private @Nullable ClockTrouble dispute(Readings readings) {
+        long keptMs = offsetMs.getAsLong();
+        long aheadMs = readings.clocksMs().stream()
+                .filter(clockMs -> isNear(clockMs, readings.witnessesMs()))
+                .mapToLong(clockMs -> clockMs - keptMs)
+                .reduce(0, Math::max);
+        return aheadMs > DISPUTE_MS && readings.clocksMs().stream().anyMatch(clockMs -> clockMs <= keptMs + JUMP_MS)
+                ? ClockTrouble.disputed(aheadMs)
+                : null;
     }
 
     /** Why an operator's word that it is now this time does not bear out the clocks; null if it does. */

@@ -9,12 +9,17 @@ import java.util.OptionalLong;
 /** Gathers what nodes have said of the time. Every member has one vote, so no zone or machine has more than its share. */
 public final class Timekeepers {
     private static final long CLOCK_FRESH_MS = 2500;
+    private static final long CARRIED_MS = 1000;
+
     /** A silent node counts for this long, so that the first few to speak after an outage are not taken for most. */
     private static final long AWAITED_MS = 60_000;
 
+    /** No heartbeat is this late, so a clock that is further behind the last tick is wrong. */
+    private static final long SURELY_WRONG_MS = 60_000;
+
     private Timekeepers() {}
 
-    public static ClusterClock.Readings read(Roster roster, NodeReports census, long nowMs) {
+    public static ClusterClock.Readings read(Roster roster, NodeReports census, long logTimeS, long nowMs) {
         List<String> voters = roster.seats().keySet().stream()
                 .filter(node -> census.silentMs(node, nowMs) < AWAITED_MS)
                 .toList();
@@ -33,14 +38,23 @@ public final class Timekeepers {
                         .filter(node -> node.beat().clockSynchronized())
                         .map(Heard::clockOffsetMs)
                         .toList(),
-                reachedBy(Math.max(2, voters.size() / 2 + 1), heard),
+                reachedByMost(voters.size(), heard, logTimeS, nowMs),
                 census.complete(roster, nowMs));
     }
 
-    private static OptionalLong reachedBy(int nodes, List<Heard> heard) {
-        long[] timesMs = heard.stream()
+    /** Two must bear a time out, unless the one wrong clock that the cluster bears is known already. */
+    private static OptionalLong reachedByMost(int voters, List<Heard> heard, long logTimeS, long nowMs) {
+        List<Heard> credible = heard.stream()
+                .filter(node -> node.beat().witnessedMs() != null
+                        || nowMs + node.clockOffsetMs() > logTimeS * 1000 - SURELY_WRONG_MS)
+                .toList();
+        int wrong = heard.size() - credible.size();
+        int nodes = Math.max(wrong > 0 ? 1 : 2, (voters - wrong) / 2 + 1);
+        long[] timesMs = credible.stream()
+                // This node's elapsed time may have leapt, so it carries no other's word far.
                 .mapToLong(node ->
-                        Math.max(node.clockOffsetMs(), witnessOffsetMs(node).orElse(Long.MIN_VALUE)))
+                        Math.max(node.clockOffsetMs(), witnessOffsetMs(node).orElse(Long.MIN_VALUE))
+                                - Math.max(0, nowMs - node.atMs() - CARRIED_MS))
                 .sorted()
                 .toArray();
         return timesMs.length < nodes ? OptionalLong.empty() : OptionalLong.of(timesMs[timesMs.length - nodes]);

@@ -328,7 +328,8 @@ public final class ControlLeader {
             // The first tick may be any time at all, so the log must hold no earlier one.
             return Long.MAX_VALUE;
         }
-        clock.vote(Timekeepers.read(state.roster, census, nowMs), Math.max(tickedS, state.timeS()), nowMs);
+        clock.vote(
+                Timekeepers.read(state.roster, census, state.timeS(), nowMs), Math.max(tickedS, state.timeS()), nowMs);
         ClockTrouble trouble = clock.trouble();
         if (clock.offsetMs().isEmpty() || (trouble != null && trouble.stopped())) {
             return Long.MAX_VALUE;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.clock.ClockNews;
 import dev.switchyard.core.control.clock.ClusterClock;
 import dev.switchyard.core.control.clock.TimeWitness;
 import dev.switchyard.core.control.cluster.Charter;
@@ -161,6 +162,46 @@ class LogTimeTest {
         five.failOver();
         five.run(61);
         assertThat(five.state.timeS()).isEqualTo(five.realS());
+    }
+
+    @Test
+    void aRebootedClockThatIsBehindTheLastTickOutvotesNoMachineThatRanOn() {
+        rig.nowMs += HOUR_MS;
+        rig.witnesses.keySet().retainAll(List.of("n0"));
+        rig.skewMs.put("n1", -5 * HOUR_MS);
+        rig.down.add("n2");
+        rig.failOver();
+
+        rig.run(61);
+
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+    }
+
+    @Test
+    void clocksThatStoodStillThroughARebootAreNamedAndRefuseNoPresentEvent() {
+        rig.nowMs += HOUR_MS;
+        rig.witnesses.keySet().retainAll(List.of("n0"));
+        rig.skewMs.putAll(Map.of("n1", -HOUR_MS, "n2", -HOUR_MS));
+        rig.failOver();
+        rig.run(90);
+
+        ClockNews news = rig.leader.clockNews(rig.nowMs);
+        assertThat(rig.status().warnings()).anyMatch(warning -> warning.contains("may be 1h behind"));
+        assertThat(news.trouble().clocksAheadMs()).isEqualTo(HOUR_MS);
+
+        setAllClocks(rig, 0);
+        rig.run(2);
+        assertThat(rig.state.timeS()).isEqualTo(rig.realS());
+        assertThat(rig.status().warnings()).isEmpty();
+    }
+
+    /** No heartbeat has come since, so every reading has leapt with it. */
+    @Test
+    void aLeapOfTheLeadersElapsedTimeMakesNoTick() {
+        rig.leader.poll(rig.nowMs + 30_000);
+        rig.commit();
+
+        assertThat(rig.state.timeS()).isBetween(rig.realS(), rig.realS() + 1);
     }
 
     /** In its wall clock and its elapsed time alike. */
