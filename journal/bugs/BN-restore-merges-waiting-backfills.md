@@ -1,4 +1,4 @@
-# Open: a restore counts two waiting backfills with one id once
+# A restore counted two waiting backfills with one id once
 
 **Found by** a tester of the operator's tools, a model.
 
@@ -6,8 +6,8 @@
 
 **Cause.** All waiting backfills are logged at the archive's last tick, where the second passed for a repeat.
 
-**Fix.** None yet, and none was tried. The lead is that `TickIdentities` also compares the events' times. Two that counted never share both, since the second would have been refused as `may_have_counted`.
+**Fix.** `TickIdentities` also compares the events' times. Two that counted never share both, since the second would have been refused as `may_have_counted`.
 
 **Cost.** None.
 
-**Test.** `AdmissionTest.twoArchivedBackfillsWithOneIdEachCountOnce`, which is expected to fail.
+**Test.** `AdmissionTest.twoArchivedBackfillsWithOneIdEachCountOnce`.

@@ -171,7 +171,7 @@ final class Admission {
             rejudgeLate(codes, ifLate);
         }
         if (archived) {
-            ofTick.claim(fingerprints, run.count(), inTime, remembered);
+            ofTick.claim(fingerprints, run, inTime, remembered);
         } else {
             identities.claim(fingerprints, inTime, remembered);
         }

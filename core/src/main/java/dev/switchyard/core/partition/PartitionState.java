@@ -154,7 +154,7 @@ public final class PartitionState {
             if (reader.timeS() > beforeS) {
                 ofTick.clear();
             } else if (mayBeRestoring.getAsBoolean()) {
-                ofTick.addAll(fingerprint(batch));
+                forEachBlock(batch, events -> ofTick.addAll(events, key));
             }
             for (RefusalRun run : batch.refusals()) {
                 lists.accept(listed.of(run.list()), run);
@@ -215,12 +215,16 @@ public final class PartitionState {
 
     private Fingerprints fingerprint(Batch batch) {
         scratch.clear();
-        new BlockReader(batch.events(), reader.names()).fingerprintAll(key, scratch);
-        batch.parked().forEach(run -> BlockReader.alone(run.events()).fingerprintAll(key, scratch));
-        if (batch.backfill().hasEvents()) {
-            BlockReader.alone(batch.backfill().events()).fingerprintAll(key, scratch);
-        }
+        forEachBlock(batch, events -> events.fingerprintAll(key, scratch));
         return scratch;
+    }
+
+    private void forEachBlock(Batch batch, Consumer<BlockReader> taker) {
+        taker.accept(new BlockReader(batch.events(), reader.names()));
+        batch.parked().forEach(run -> taker.accept(BlockReader.alone(run.events())));
+        if (batch.backfill().hasEvents()) {
+            taker.accept(BlockReader.alone(batch.backfill().events()));
+        }
     }
 
     /** Before the first entry. It must hold until this node knows that no more events can come by {@link Intake#ARCHIVED}. */

@@ -36,7 +36,6 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One leader and one follower over a log that never fails. */
 class AdmissionTest {
@@ -394,7 +393,6 @@ class AdmissionTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a restore logs all waiting backfills at one tick", withExceptions = AssertionError.class)
     void twoArchivedBackfillsWithOneIdEachCountOnce() {
         state.restoringWhile(() -> true);
         Bytes both = RandomEvents.encode(List.of(
