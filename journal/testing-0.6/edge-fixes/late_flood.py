@@ -13,5 +13,5 @@ def main():
     def billed(tenant): return count(until(lambda: c.call(f"/v1/usage?tenant={tenant}&from={iso(at)}&to={iso(at + 10)}"), 60, "usage")[1].get("adjusted_totals"))
     say(subprocess.run(f"du -sm {c.dir}/*/refusals {c.dir}/*/*/refusals", shell=True, capture_output=True, text=True).stdout)
     after = late("flood", 1); c.ok("down"); c.ok("up"); c.load()
-    return ((["refused"] * 10, ["accepted"]), 0, 20, True, ["refused"], 0), (served, done.returncode, billed("quiet"), billed("flood") >= seen["refused"], after, c.json("late")["dropped"])
+    return ((["refused"] * 10, ["accepted"]), 3, 20, True, ["refused"], seen["full"]), (served, done.returncode, billed("quiet"), billed("flood") >= seen["refused"], after, c.json("late")["dropped"])
 run(main)

@@ -51,7 +51,7 @@ public final class BatchRefusals {
 
     /**
      * Takes those events of a judged run that are too late or too early. A late one that has no room, and could still be billed, is
-     * not refused: its code becomes unknown, so its sender keeps it.
+     * not refused: its code becomes unknown, so its sender keeps it. The list still counts it as dropped, since a sender may give it up.
      *
      * @return the details of those, by index
      */
@@ -65,9 +65,10 @@ public final class BatchRefusals {
                 EventReader event = events.apply(i);
                 if (!isFullFor.test(event.tenant())) {
                     late.add(logTimeS, codes[i], event);
-                } else if (codes[i] != tooLate || EventFormat.isClamped(event.timeNanos())) {
-                    late.skipped++;
-                } else {
+                    continue;
+                }
+                late.skipped++;
+                if (codes[i] == tooLate && !EventFormat.isClamped(event.timeNanos())) {
                     codes[i] = Verdict.UNKNOWN.code();
                     unlisted.put(i, Verdicts.LATE_LIST_FULL);
                 }

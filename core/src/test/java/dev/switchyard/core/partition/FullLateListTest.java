@@ -45,7 +45,13 @@ class FullLateListTest {
         assertThat(verdicts.details()).isEqualTo(Map.of(0, Verdicts.LATE_LIST_FULL));
         RefusalRun listed = admission.refusals.take().get(0);
         assertThat(listed.refusals()).map(late -> late.decoded().tenant()).containsExactly("other");
-        assertThat(listed.skipped()).isOne();
+    }
+
+    @Test
+    void eachEventThatFindsNoRoomCountsAsDroppedSinceItsSenderMayGiveItUp() {
+        judge(Intake.LIVE, Verdict.TOO_LATE);
+
+        assertThat(admission.refusals.take()).map(RefusalRun::skipped).containsExactly(2L);
     }
 
     @Test
