@@ -62,7 +62,8 @@ public final class UpgradeCommand extends CommandGroup {
             }
             String objection = progress.objection();
             if (objection == null) {
-                return "Upgrade the Java clients, and run `switchyard upgrade finalize`. Until then, any node can go back.";
+                return "Upgrade the command, Java clients and connectors, and run `switchyard upgrade finalize`."
+                        + " Until then, any node can go back.";
             }
             return "Not done: " + objection + "."
                     + (status.caughtUp() ? "" : " Some replicas are NOT current, so restart no running node yet.");
@@ -73,7 +74,7 @@ public final class UpgradeCommand extends CommandGroup {
             name = "finalize",
             description = {
                 "Raise the cluster version, once every node supports the new one.",
-                "After this no node can go back, and Java clients of the old release are refused."
+                "After this no node can go back, and Java clients and connectors of the old release are refused."
             })
     static final class FinalizeCommand extends ClusterCommand {
         @Override
