@@ -37,7 +37,10 @@ final class Superseded {
             )
             DELETE FROM superseded_windows WHERE (replaced_by, window_s, window_start) IN (TABLE returned)""";
 
-    /** What a lost cluster had in a window's totals can be resent as backfills. So this compares each row with its backfills. */
+    /**
+     * What a lost cluster had in a window's totals can be resent as backfills. So this compares each row with its backfills.
+     * A level's row tells only how many events there were, so from there on the levels' values are compared too.
+     */
     private static final String FORGET_RESENT =
             """
             WITH wanted AS (SELECT ?::text AS cluster, ?::bigint AS size_s, ?::timestamptz AS start
@@ -59,6 +62,13 @@ final class Superseded {
                 SELECT * FROM wanted WHERE NOT EXISTS (TABLE old EXCEPT TABLE new) AND NOT EXISTS (
                     SELECT FROM superseded_totals AS aside JOIN totals USING (window_s, window_start, tenant, meter_sha256, count)
                     WHERE replaced_by = cluster AND %2$s AND aside.value IS DISTINCT FROM totals.value)
+                AND NOT EXISTS (
+                    SELECT tenant, meter, dimensions, member FROM superseded_members WHERE replaced_by = cluster AND %2$s
+                    EXCEPT
+                    SELECT tenant, meter, dimensions, member FROM members JOIN member_windows USING (window_s, window_start) WHERE %2$s)
+            ), levels_in_doubt AS (
+                UPDATE level_feed SET all_compared_from = least(all_compared_from, start) FROM returned
+                WHERE window_s = size_s AND EXISTS (SELECT FROM old WHERE aggregate = 'level')
             ), totals_gone AS (
                 DELETE FROM superseded_totals USING returned WHERE replaced_by = cluster AND %2$s
             ), backfills_gone AS (
@@ -66,26 +76,39 @@ final class Superseded {
             )
             DELETE FROM superseded_windows USING returned WHERE replaced_by = cluster AND %2$s""".formatted("tenant, meter, aggregate, dimensions", "window_s = size_s AND window_start = start");
 
-    /** The windows that are set aside, each with its version and its last adjustment here. */
+    /** The windows that are set aside, each with its version, its last adjustment here, and that of its members. */
     private static final String BACK = "SELECT concat_ws(' ', " + Sql.WINDOW + """
-            , version, position) FROM (SELECT DISTINCT window_s, window_start FROM superseded_windows) AS aside
+            , version, last.position, 'members', member_windows.position)
+            FROM (SELECT DISTINCT window_s, window_start FROM superseded_windows) AS aside
             LEFT JOIN windows USING (window_s, window_start)
+            LEFT JOIN member_windows USING (window_s, window_start)
             CROSS JOIN LATERAL (
                 SELECT max(position) AS position FROM adjustments
                 WHERE window_s = aside.window_s AND window_start = aside.window_start) AS last
-            WHERE version IS NOT NULL OR position IS NOT NULL""";
+            WHERE version IS NOT NULL OR last.position IS NOT NULL""";
 
-    /** A cluster makes an archive's backfills again before any other, though at new positions and perhaps in other parts. */
+    /**
+     * A cluster makes an archive's backfills again before any other, though at new positions and perhaps in other parts.
+     * One from after the archive's end can only have been resent, so levels are compared as for a resent window.
+     */
     private static final String FORGET_BACKFILLS =
             """
-            DELETE FROM superseded_adjustments WHERE replaced_by = ? AND reason = 'backfill' AND (%1$s) IN (
-                SELECT %1$s FROM (
-                    SELECT %1$s, sum(count) AS count, sum(sum) AS sum, sum(without_value) AS without_value
-                    FROM superseded_adjustments WHERE replaced_by = ? AND reason = 'backfill' GROUP BY %1$s
-                    INTERSECT
-                    SELECT %1$s, sum(count) OVER so_far, sum(sum) OVER so_far, sum(without_value) OVER so_far
-                    FROM adjustments WHERE position > ? AND reason = 'backfill'
-                    WINDOW so_far AS (PARTITION BY %1$s ORDER BY position)) AS returned)""".formatted("window_s, window_start, tenant, meter, aggregate, dimensions");
+            WITH gone AS (
+                DELETE FROM superseded_adjustments WHERE replaced_by = ? AND reason = 'backfill' AND (%1$s) IN (
+                    SELECT %1$s FROM (
+                        SELECT %1$s, sum(count) AS count, sum(sum) AS sum, sum(without_value) AS without_value
+                        FROM superseded_adjustments WHERE replaced_by = ? AND reason = 'backfill' GROUP BY %1$s
+                        INTERSECT
+                        SELECT %1$s, sum(count) OVER so_far, sum(sum) OVER so_far, sum(without_value) OVER so_far
+                        FROM adjustments WHERE position > ? AND reason = 'backfill'
+                        WINDOW so_far AS (PARTITION BY %1$s ORDER BY position)) AS returned)
+                RETURNING *
+            ), levels_in_doubt AS (
+                UPDATE level_feed SET all_compared_from = least(all_compared_from, start) FROM (
+                    SELECT window_s AS size_s, min(window_start) AS start FROM gone WHERE aggregate = 'level' AND at >= ? GROUP BY 1) AS resent
+                WHERE window_s = size_s
+            )
+            SELECT 1 FROM gone LIMIT 1""".formatted("window_s, window_start, tenant, meter, aggregate, dimensions");
 
     private static final String FORGET_LEVELS = """
             DELETE FROM superseded_levels WHERE ctid = ANY (ARRAY(
@@ -137,7 +160,9 @@ final class Superseded {
             forgotten += forgetWindows();
             schema.requireOwned();
             if ((first || adjusted) && archivedThrough != null && has("adjustments")) {
-                forgotten += sql.update(FORGET_BACKFILLS, schema.cluster(), schema.cluster(), sharedPosition);
+                forgotten += sql.query(
+                                FORGET_BACKFILLS, schema.cluster(), schema.cluster(), sharedPosition, archivedThrough)
+                        .size();
             }
             sql.commit();
         }
@@ -149,6 +174,7 @@ final class Superseded {
             sql.commit();
             return;
         }
+        forgotten += forgetWindows(); // Their members are stored only now.
         schema.requireOwned();
         if ((first || adjusted) && has("levels")) {
             forgotten += sql.update(FORGET_LEVELS);

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** When a restored cluster takes a schema, nothing is gone that only PostgreSQL had. */
 @Tag("long")
@@ -200,11 +202,7 @@ class SinkAfterLossTest {
             copy.send("calls", archived, 3);
             copy.awaitSealedBefore(archived.plusSeconds(8));
             copy.send("calls", archived, 4);
-            Instant sent = old.status().logTime().plusSeconds(1);
-            TestCluster.await(
-                    "the archive has it",
-                    () -> sent.isBefore(Objects.requireNonNullElse(old.status().archivedThrough(), sent)));
-            Files.move(archive, backup);
+            cutOff(old, archive);
             copy.send("calls", archived.plusSeconds(4), 50);
             cut = copy.nextLarge();
             copy.send("calls", cut, 1000);
@@ -235,6 +233,51 @@ class SinkAfterLossTest {
                     .as("not the same event")
                     .containsExactly("2 50", "4 50");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"vcpus, false", "vcpus, true", "users, false"})
+    void anotherEventDoesNotPassForTheLostOne(String meter, boolean backfilled) throws IOException {
+        Path archive = Files.createDirectory(folder.resolve("archive"));
+        Retention retention = Retention.defaults(Copy.SETTINGS).withArchive(archive.toString(), null);
+        Instant resent;
+        Instant lost;
+        try (TestCluster old =
+                TestCluster.of(3, Copy.SETTINGS, retention, false).start()) {
+            Copy copy = copy(old).withMeters();
+            copy.awaitSealedBefore(copy.nextLarge());
+            cutOff(old, archive);
+            resent = copy.nextLarge();
+            copy.send("resent", "users", resent, 2);
+            lost = copy.nextLarge();
+            if (backfilled) {
+                copy.awaitSealedBefore(lost.plusSeconds(4));
+            }
+            copy.send(meter, lost, 64);
+            copy.awaitSealedBefore(lost.plusSeconds(4));
+            copy.sink().exits(0);
+        }
+        try (TestCluster fresh = TestCluster.awaitingRestore(Copy.SETTINGS).start()) {
+            Copy copy = copy(fresh);
+            fresh.restoreAndConfirm(backup);
+            copy.send(meter, lost, 1);
+            copy.send("resent", "users", resent, 2);
+            copy.awaitSealedBefore(lost.plusSeconds(4));
+
+            copy.sink().exits(0);
+
+            assertThat(copy.invoice(lost, 4)).contains("as superseded");
+            assertThat(copy.invoice("resent", resent, 4)).isEqualTo("users 1");
+        }
+    }
+
+    /** Takes the archive away as the backup, once it has all that has happened. */
+    private void cutOff(TestCluster old, Path archive) throws IOException {
+        Instant sent = old.status().logTime().plusSeconds(1);
+        TestCluster.await(
+                "the archive has it",
+                () -> sent.isBefore(Objects.requireNonNullElse(old.status().archivedThrough(), sent)));
+        Files.move(archive, backup);
     }
 
     private Copy copy(TestCluster cluster) {
