@@ -239,7 +239,7 @@ MISTAKES = {
         ("PartitionState", "|| holdsUnrecordedThrough(point.index())", ""),
     ],
     "a follower does not remember backfilled identities": [
-        ("PartitionState", "BlockReader.alone(batch.backfill().events()).fingerprintAll(key, scratch);", ""),
+        ("PartitionState", "taker.accept(BlockReader.alone(batch.backfill().events()));", ""),
     ],
     "an event that may have counted is backfilled": [
         ("Admission", "codes[i] == Verdict.TOO_LATE.code()", "Verdict.of(codes[i]) == Verdict.TOO_LATE"),
@@ -259,6 +259,21 @@ MISTAKES = {
     ],
     "biller: a backfill is billed without regard to its row's total": [
         ("BackfillStep", "grantsLeeway ? whole :", "false ? whole :"),
+    ],
+    "bills: the owner's sealed rows stand in for the base's": [
+        ("GuardedWindow", "history.put(window, base.rows());", ""),
+    ],
+    "bills: a mend takes the build of a later patch": [
+        ("restate/Mender", "mark != null && !then.equals(present)", "false"),
+    ],
+    "bills: a plain patch takes over the recompute of a rollback": [
+        ("core/control/Recomputes", "last.kind() != LedgerOrder.Kind.RELEASE && !last.repairsOnly()", "last.replayAfterS() != null && !last.repairsOnly()"),
+    ],
+    "bills: a base's build runs before the copies of its rows are held": [
+        ("BuildWatch", "!mustAwaitRepair(version.name(), ledger)", "true"),
+    ],
+    "bills: one tenant's request ends a restatement of all": [
+        ("RevisionBook", "|| drafts().stream().anyMatch(asked::yieldsTo)", ""),
     ],
     "biller: a tolerance lets any row seal": [
         ("GuardedWindow", "found.forbidden() > 0 ?", "found.forbidden() > 0 && terms.tolerancePercent() == 0 ?"),

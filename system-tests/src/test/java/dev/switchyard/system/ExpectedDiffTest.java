@@ -104,7 +104,7 @@ class ExpectedDiffTest {
         // With a meter of its own, it differs by as much in whichever size the guard compares first.
         bills.send(1, "egress", start(large).plusSeconds(6), Map.of("value", 2, "unit", "kB"));
         bills.awaitPhase(Phase.ROLLED_BACK);
-        assertThat(CLUSTER.status().ramp().reason()).contains("meter egress", "99900%");
+        assertThat(CLUSTER.status().ramp().reason()).contains("meter egress: 2000 against 2)");
         assertThat(bill(bills.awaitSealed(large))).isEqualTo("v3: 102");
     }
 }

@@ -7,6 +7,7 @@ import dev.switchyard.core.rows.LevelChange;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.DefinedLevels;
+import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.LevelPatch;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
@@ -133,6 +134,19 @@ public final class LateStarts {
             Target target = Target.of(large);
             revisions.add(Order.ofLateStarts(target, missed.intersection(target.cells(sizesS)), patch));
         }
+    }
+
+    /** A recompute has recorded every change, in the windows whose rows it has replaced. */
+    void recomputed(LedgerOrder replace) {
+        LedgerOrder.Reach reach = replace.reach();
+        Routing routing = ledger.routing().get();
+        revisions.orders.removeIf(order -> reach != null
+                && reach.whole()
+                && order.state() == Order.State.AUTOMATIC
+                && order.levelPatch() != null
+                && order.levelPatch().build().equals(replace.build())
+                && order.cells().runs().stream()
+                        .noneMatch(run -> replace.foundSealed(run.window(0), routing, settings)));
     }
 
     /** A restatement has recorded every change. */

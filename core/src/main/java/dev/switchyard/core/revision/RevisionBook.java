@@ -200,6 +200,7 @@ public final class RevisionBook {
     /** Takes each order to replace once it has been carried out, since until then it may be waived. */
     public void recomputed(LedgerOrder replace) {
         lateAdditions().recomputed(replace);
+        lateStarts.recomputed(replace);
         ended(new ReplacementEnd(replace, ReplacementEnd.Replaced.ALL));
     }
 
