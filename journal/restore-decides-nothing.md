@@ -46,5 +46,5 @@ Either all lanes get their turns or none does, since a guard would find a differ
 
 ## Tests
 
-`ArchiveRestoreTest` compares windows, usage, events, adjustments and versions through two restores on real nodes, after directed and random histories. `RestoredTwinTest` lets the original run on beside the restored cluster, so it also compares unsealed windows and later events, with plain patches and levels, by archive and by planned move.
+`ArchiveRestoreTest` compares windows, usage, events, adjustments and versions through two restores on real nodes, after directed and random histories. `RestoredTwin` lets the original run on beside the restored cluster, so it also compares unsealed windows and later events, with plain patches and levels, by archive and by planned move.
 Guards and caught jobs have only directed tests, and the simulator still has no archive.

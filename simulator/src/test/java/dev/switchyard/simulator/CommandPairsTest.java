@@ -9,11 +9,11 @@ import dev.switchyard.simulator.CommandScene.Exit;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -21,11 +21,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Two commands overlap, and a leader dies. The outcome is that of the commands which did not exit 1, one after the other in a calm cluster. */
 class CommandPairsTest {
-    private static final Map<List<Deed>, Map<String, String>> ONE_BY_ONE = new HashMap<>();
+    private static final Map<List<Deed>, Map<String, String>> ONE_BY_ONE = new ConcurrentHashMap<>();
 
     static Stream<Arguments> allPairs() {
         List<Deed> deeds = List.of(Deed.values());
@@ -42,9 +43,10 @@ class CommandPairsTest {
 
     @Tag("long")
     @ParameterizedTest
-    @MethodSource("allPairs")
-    void everyPairActsInSomeOrder(Deed first, Deed second, long seed) {
-        aPairActsInSomeOrder(first, second, seed);
+    @EnumSource
+    void everyPairActsInSomeOrder(Deed first) {
+        allPairs().map(Arguments::get).filter(pair -> pair[0] == first).toList().parallelStream()
+                .forEach(pair -> aPairActsInSomeOrder(first, (Deed) pair[1], (int) pair[2]));
     }
 
     @ParameterizedTest

@@ -18,15 +18,12 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * A cluster with a random history, in which every build has another price, runs on beside the one that is restored from it. Both
  * must give the same answers, also after the same later events. Then the restored one gets a twin.
  */
-class RestoredTwinTest extends ArchivedCluster {
+abstract class RestoredTwin extends ArchivedCluster {
     private static final long LARGE_S = 60;
     private static final String METERS = """
             meters=[{"name": "vcpu", "type": "vm", "aggregate": "level", "key": "vm"}]""";
@@ -36,8 +33,6 @@ class RestoredTwinTest extends ArchivedCluster {
     private int price = 1;
     private int versions = 1;
 
-    @ParameterizedTest
-    @CsvSource({"1, 1", "2, 2"})
     void byAnArchive(int seed, int shards) throws IOException {
         begin(seed, shards);
         for (int round = 0; round < 2; round++) {
@@ -52,7 +47,6 @@ class RestoredTwinTest extends ArchivedCluster {
         }
     }
 
-    @Test
     void byAPlannedMove() throws IOException {
         begin(3, 1);
         for (int round = 0; round < 2; round++) {
