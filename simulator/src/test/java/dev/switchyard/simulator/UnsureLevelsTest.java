@@ -12,6 +12,7 @@ import dev.switchyard.simulator.node.ApiCall;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -126,6 +127,23 @@ class UnsureLevelsTest {
             throw new IllegalStateException("the backfill is " + verdict);
         }
         return billedNext();
+    }
+
+    @Test
+    void theSearchNeedsNoLogFromBeforeTheLateStart() {
+        rig = new LevelsRig(List.of(20L, 1200L), 10, 100, 1, Map.of(), Map.of());
+        Window large = Window.containing(1200, rig.nowS());
+        long startS = large.endS() - 40;
+        LongStream.rangeClosed(rig.nowS(), startS + 2).forEach(rig::awaitTime);
+        rig.send(startS + 1, 0);
+        rig.awaitTime(startS + 5);
+        rig.done(new Command.Patch("v1", null, WITH_LEVELS, null));
+
+        rig.send(startS, 3);
+
+        rig.sealed(large);
+        rig.awaitMends();
+        assertThat(rig.billed(usage(large), LEVEL)).isEqualTo(3);
     }
 
     @Test

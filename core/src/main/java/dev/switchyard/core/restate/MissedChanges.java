@@ -17,6 +17,7 @@ import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.protocol.WindowRun;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -65,16 +66,22 @@ final class MissedChanges {
             builds.put(build.id(), build);
             metersByBuild.computeIfAbsent(build.id(), first -> new TreeSet<>()).add(meter);
         });
+        long firstS = cells.runs().stream()
+                .filter(run -> run.sizeS() == node.settings().smallestS())
+                .mapToLong(WindowRun::fromS)
+                .min()
+                .orElse(large.startS());
         List<Recount> recounts = new ArrayList<>();
         metersByBuild.forEach((id, meters) -> {
             for (long sizeS : node.settings().windowsS()) {
                 recounts.add(new Recount(
-                        node,
-                        List.of(sizeS),
-                        Build.versionOf(id),
-                        Objects.requireNonNull(builds.get(id)),
-                        false,
-                        row -> meters.contains(row.meter()) && wasMissed(row, sizeS)));
+                                node,
+                                List.of(sizeS),
+                                Build.versionOf(id),
+                                Objects.requireNonNull(builds.get(id)),
+                                false,
+                                row -> meters.contains(row.meter()) && wasMissed(row, sizeS))
+                        .since(firstS));
             }
         });
         try {

@@ -72,6 +72,7 @@ final class Recount {
     private final boolean onlyBackfills;
     private final Predicate<RowReader> included;
     private @Nullable Build base;
+    private long sinceS = Long.MIN_VALUE;
     /** Otherwise it speaks for the backfills after the mark too, so that all share one tolerance. */
     private boolean isBasePatched;
 
@@ -115,6 +116,16 @@ final class Recount {
         return this;
     }
 
+    /** Computes no smallest window before this time, and so needs no log for those. Their rows must not be included. */
+    Recount since(long startS) {
+        sinceS = startS;
+        return this;
+    }
+
+    private Window computed(Window span) {
+        return span.startS() < sinceS && sinceS < span.endS() ? new Window(span.endS() - sinceS, sinceS) : span;
+    }
+
     /** By version, the ids of the builds that compute it, and that no patch may have replaced. */
     Map<String, String> builds() {
         if (mark != null) {
@@ -127,7 +138,7 @@ final class Recount {
 
     /** Refuses unless the logs hold the events of the span, and its windows have sealed. */
     void requirePossible(Window span, Cut cut) {
-        node.requireLogsFrom(cut.cursors().size(), span.startS());
+        node.requireLogsFrom(cut.cursors().size(), computed(span).startS());
         requireNoLostEntries(span, cut);
         for (long sizeS : sizesS) {
             sealedRows(within(span, sizeS).toList(), Selection.NONE, RowShare.ALL);
@@ -149,7 +160,7 @@ final class Recount {
             throw Obstacle.refused(
                     "`declare-current` gave up entries that may have been billed, and restating without them would take that usage away;"
                             + " restate from " + Instant.ofEpochSecond(wholeFromS)
-                            + " on, and correct earlier windows with new backfills");
+                            + " on");
         }
     }
 
@@ -430,7 +441,7 @@ final class Recount {
                 code,
                 IntStream.range(0, cut.cursors().size())
                         .mapToObj(log -> until == null ? cut.cursors().get(log) : until.cursorOf(log))
-                        .map(cursor -> new Task.Scope(piece.span, piece.buckets, cursor, onlyBackfills))
+                        .map(cursor -> new Task.Scope(computed(piece.span), piece.buckets, cursor, onlyBackfills))
                         .toList(),
                 piece.rows);
     }
