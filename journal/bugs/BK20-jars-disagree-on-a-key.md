@@ -25,3 +25,5 @@ A tester of the first fix, a model, found more roads: a guard that sees no event
 **Cost.** With a jar and levels, these commands start a worker and replay one small window first.
 
 **Test.** `LevelKeysTest`, which billed the stopped machine before.
+
+**Still open.** Other keys get in by `restate --with`, by a planned move, and with a job that takes over 10 s to load. The last has a test that is expected to fail. The leads are in [the tester's notes](../testing-0.6/level-fixes-2/README.md).

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Tag("long")
 class LevelKeysTest {
@@ -26,6 +27,7 @@ class LevelKeysTest {
         @Override
         public void configure(Map<String, String> settings) {
             prefix = settings.getOrDefault("prefix", "");
+            LateStartsTest.LoadsSlowly.pause(Long.parseLong(settings.getOrDefault("load_ms", "0")));
         }
 
         @Override
@@ -67,6 +69,24 @@ class LevelKeysTest {
             user.awaitLogTime(Instant.now().plusSeconds(4));
             assertThat(invoiceAfterSetting(cluster, 0)).doesNotContain("vcpus");
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the trial of the keys ends before the job has loaded",
+            withExceptions = AssertionError.class)
+    void aJarThatLoadsSlowlyMayNotSpellKeysAnewEither() throws Exception {
+        Cli patch = SetUp.resultOf(() -> {
+            try (TestCluster cluster =
+                    TestCluster.of(3, Settings.of(List.of(2L), 8, 1, 1, 1)).start()) {
+                cluster.done("patch", "v1", "--jar", cluster.jar(PrefixesKeys.class), "--set", "prefix=vm-");
+                new HttpUser(cluster.api()).awaitLogTime(Instant.now().plusSeconds(4));
+                assertThat(invoiceAfterSetting(cluster, 4)).contains("vcpus");
+                return cluster.run("patch", "v1", "--set", "prefix=VM-", "--set", "load_ms=12000");
+            }
+        });
+
+        patch.exits(1);
     }
 
     private static String invoiceAfterSetting(TestCluster cluster, int vcpus) {
