@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,26 @@ public record ClusterCut(
                         .filter(stint -> patched.contains(stint.lane().version()))
                         .toList();
         return new ClusterCut(start, recorded, inheritedThroughS, timeline, jobs, stints, List.of());
+    }
+
+    /**
+     * A restored cluster can be lost before its turns have ended, and the next must still take them whole.
+     *
+     * @param made every stint that the ledger has
+     */
+    public static List<Stint> withTurns(List<Stint> made, List<Turn> turns, long firstUnsealedS) {
+        Stream<Stint> due = turns.stream()
+                .flatMap(turn -> IntStream.range(0, turn.throughS().size()).mapToObj(log -> {
+                    long lastS = turn.throughS().get(log);
+                    long afterS = turns.stream()
+                            .filter(other -> other.lane().equals(turn.lane()))
+                            .mapToLong(other -> other.throughS().get(log))
+                            .filter(endS -> endS < lastS)
+                            .reduce(0, Math::max);
+                    return new Stint(turn.lane(), log, turn.build(), afterS + 1, lastS);
+                }))
+                .filter(stint -> stint.lastS() >= firstUnsealedS);
+        return Stream.concat(made.stream(), due).toList();
     }
 
     /**

@@ -59,6 +59,15 @@ class BuildTurnsTest {
         assertThat(point.start().unfinished().orders()).isEmpty();
     }
 
+    @Test
+    void aRestoredClusterThatIsLostDuringATurnHandsAllOfItOn() {
+        List<Turn> turns = List.of(new Turn(V1, OLD.id(), List.of(HOUR_S + 30, HOUR_S + 60), NEW.id()));
+
+        RestorePoint point = restoreInto(2, ClusterCut.withTurns(List.of(stint(0, OLD, 15, 15)), turns, HOUR_S));
+
+        assertThat(point.turns()).isEqualTo(turns);
+    }
+
     /** In the second case the old build would meet an event that it may have been replaced for. */
     @ParameterizedTest
     @CsvSource({"30, true", "32, false", "60, false"})

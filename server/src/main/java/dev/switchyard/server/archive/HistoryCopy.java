@@ -38,13 +38,20 @@ public final class HistoryCopy implements Copy {
             implements HistoryArchiver.Source {
         @Override
         public @Nullable ClusterCut cut() {
-            if (Past.holds(control.timeline(), control.past())) {
+            Past past = control.past();
+            if (Past.holds(control.timeline(), past)) {
                 return null;
             }
             BackupRoutes.Standing ledger = backups.standing().join();
             List<Stint> stints = ledger.start().history().newest().routing().clusterVersion() < ClusterVersion.SECOND
                     ? null
-                    : backups.stints().join();
+                    : ClusterCut.withTurns(
+                            backups.stints().join(),
+                            past == null ? List.of() : past.turns(),
+                            ledger.start()
+                                    .history()
+                                    .newest()
+                                    .firstUnsealedS(ledger.start().settings()));
             Jobs jobs = control.jobs();
             Timeline timeline = control.timeline();
             // Else a restore would have a build that was caught, and not the flaws that this leaves.
