@@ -15,10 +15,17 @@ A script that reads an invoice after an ordinary restore now needs `confirm-rest
 | `level-fixes` | Levels and caught jobs | 6 | 4 |
 | `time-fixes` | Clocks and identities | None: it was only read | |
 | `edge-fixes` | Kafka, the late list, certificates, snapshots, reads | 0, but nearly all of it was only read | |
+| `core-2`, `clients-2`, `operator-2` | The first pass of fixes, whole | 4, 8 and 9 | 6 |
+| `level-fixes-2` | Late starts and keys | 5 | 2 |
+| `billing-fixes-2` | Tolerances and mends | 5 | 5 |
+| `edge-fixes-2` | The late list, tokens, the sink | 5 | 5 |
+MORE_ROWS
 
 **What this showed.** Over half of what testers found in the fixes was made by the fixes. The two worst came from giving a number where the cluster had only half the data: a [late start without its stop](bugs/BN-late-start-outlives-its-stop.md), and a [tolerance without what had used it](bugs/BN-backfill-gets-tolerance-twice.md).
-Both fixes stay, since the old bugs took less to meet. The second regression also passed the simulator, whose new checker had the product's formula.
+Both have since been mended. The second also passed the simulator, whose new checker had the product's formula.
 One fix made `audit --tenant` always answer 0. Its test against a canned node passed, and the one on real nodes had not been run.
+
+The second pass repeated the pattern. Its mends went wrong where they needed data that outlives its source: a log that was trimmed, or an account that an upgrade or a restore lacks. Twice, two changes each passed alone and failed together.
 
 ## What the fixes cost
 
@@ -37,27 +44,25 @@ Both medians rose by 3%, which is within the range of 0.5.0's own runs. The host
 
 The [README](../README.md#known-issues) has the main ones, and each has its file in [bugs](bugs). These have no test that is expected to fail:
 
-- Windows seal with the old build while a base's patch is refused. A `rollback` or `pause` without `revision` can land late.
-- `restate --abandon --tenant` ends a restatement of all tenants, which then exits 3.
-- `declare-current` on an old copy of a disk loses events unmarked. So do entries that the ledger itself gives up.
-- Before `upgrade finalize`, a backup's restore holds no invoice: 7 for 107.
-- `restore --remember` leaves no mark on the span in which a resend counts twice. After a planned move, the first version bills backfills into old windows.
-- After a restore from a file, invoices with waiting backfills are incomplete for good. A period can lack a recompute in parts that had sealed.
+- Windows seal with the old build while `rollback --recompute` is refused. A `rollback` or `pause` without `revision` can land late.
+- A retired base takes the guard from later backfills. After plain patches of both versions, a mend can use a tolerance twice. A kept build that no longer loads blocks a mend.
+- After a base's recompute, or in a window from before an upgrade or a restore, a backfill must pass the guard alone, so the base can bill one that is allowed.
+- `events` and `audit` take a log that gave entries up for whole. Two histories can still mix after `declare-current`, if a node reboots while another is down.
+- A duplicate does not renew its identity beyond `max-future`, past 250,000 on a full log, or in a closed cluster that has restarted. Clocks that stood still through a reboot of most machines hold log time back until they are put right.
+- After a restore from a file, invoices with waiting backfills are incomplete for good. A period can lack a recompute in parts that had sealed. A file from before cluster version 2 names no code, so the first version bills its backfills.
 - An archive with thousands of different level definitions cannot be restored. One whose oldest history is deleted is only warned of.
 - The advice of `confirm-levels` is all that guards against a lost backfilled stop.
-- In PostgreSQL, the view shows partly copied windows, and one tenant's flaw fails all. After an archive's restore, exact windows can stay `superseded`. `sslmode=prefer` only warns.
-- After a kill, the Kafka source can name a gap whose records had counted, or write a dead letter twice.
-- `send -` sends a pipe's line at a pause, though it may be cut out of another event. Binary data is accepted, and bills no amount.
-- Plans with a tolerance that 0.4 began keep its rule.
-- [The console](bugs/BN-console-events-and-unsealed-usage.md) has three small faults, and its card of differences can include an earlier ramp.
-- Nothing limits a tenant's level keys, or checks the room for a restatement. The heap's limits add up to all of it. A disk that fills between two pledges keeps a member out. An emptied replica may free too little room.
+- In PostgreSQL, a flaw of some buckets fails the view for all. Another backfill can pass for a lost one of a `distinct` meter, or of an unsealed window. After a lost restatement, the sink can set stale levels aside.
+- After a kill, the Kafka source can name a gap whose records had counted. A full late list stalls the source of 0.5.0. An old `export` that reads no window is not refused.
+- Binary data is accepted, and bills no amount. Over HTTP, a nested line counts if it begins or ends the body.
+- Nothing limits a tenant's level keys, or checks the room for a restatement. An emptied replica may free too little room. One listing of a huge late list is slow under a new leader.
 - Some stalls of `bench` with an archive have no known cause.
 
 ## Not done
 
-- Seeds 1 to 2,300 passed at e0b2e811, with one checker corrected. The rest of the 20,000 were not run.
-- `mistakes.py` was not run again, and CI does not check that it fits the source.
-- The simulator has no archive, and its checker still excuses renewed identities. `chaos` learned nothing new.
-- `format-tests` has no recorded log of cluster version 2.
-- No test pairs every two commands, fuzzes the ledger's steps, or reads every route with a small heap.
-- Of the five loosened tests, only the waiver's is restored. The older tests that fail now and then were not looked into.
+- SEEDS
+- The scripts of the known bugs were not all run again on the last build, and the record of requests was last checked at 9a1920d6.
+- The simulator has no archive, and its checker still excuses renewed identities. `chaos` learned nothing new. The twins' histories have no guards or caught jobs.
+- `format-tests` has no recorded log of cluster version 2. The upgrade test's main story passes with every gate open, and only its probe fails.
+- `BackfillStep.planOwner` and `Replacements` still decide apart who bills a row.
+- Six planted mistakes are caught only by seeds, which CI does not run. The Kafka tests can time out when three share one core.

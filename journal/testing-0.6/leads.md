@@ -5,8 +5,9 @@ All come from models' reading, and none was run.
 | Area | Lead |
 | --- | --- |
 | Replication | `Refiller` and `StrangerVotes.answerAtTheGate` are in no simulation. A stale member and an old copy of a second disk are two witnesses, until they reach the real group. `charter.json.found` outlives a founding by `touch`. `events` and `audit` do not know of entries that were given up. |
-| Restores | A build that is caught after a restore marks none of the lost cluster's sealed windows. No archive has `JobVersion.replaced`, renewed identities, or the tolerance that backfills have used. Less parking room may stall a restore. Two waiting backfills with one id count once. |
-| Moves and S3 | `status` has no line for an unconfirmed restore. A cold `cluster` object stops archiving. The Apache client has not run behind a proxy. The chart's values for an archive were rendered, but have no test. A jumped restore leaves gaps in adjustments' positions: try the sink and a second backup. |
-| Backfills | Once a row's backfills together pass the tolerance, their order decides which the base bills. `TotalsSoFar` stops at 8 MiB of distinct members. A guard's base that retires takes the guard from later backfills. |
-| Levels | A backfilled start from before a patch's span bills nothing, in silence. Two resizes at one time are not named. The Java client's `Usage` lacks `as_of` and `ambiguous_keys`. |
-| Reads | `/v1/backup/*`, `/v1/ledger` and `/v1/trail` take no turn. Turns are counts, not shares of the heap. |
+| Restores | No archive has the tolerance that backfills have used. Less parking room may stall a restore. No move carries a guard. |
+| Moves and S3 | A cold `cluster` object stops archiving. The Apache client has not run behind a proxy. |
+| Backfills | Once a row's backfills together pass the tolerance, their order decides which the base bills. A repair that leaves the candidate its build mends exempt meters with a later patch. `Leeway` is stale after a base's patch and a repair. A guard that remembered members across windows could bound a distinct meter's period. |
+| Levels | A backfilled start from before a patch bills nothing, in silence. An order that is given before the fence may end too soon for a tenant on several logs. Two resizes at one time are not named. The Java client's `Usage` lacks `as_of` and `ambiguous_keys`. |
+| Connectors | Late files go oldest first, so `late bill --tenant` may free nothing. A proxy that replaces `User-Agent` hides an old connector. `source kafka` exits if no node answers within 10 s of its start. |
+| Tests | The fuzz of apply lacks `ConfirmLevels`, `GiveUp`, archives and cluster version 1. `DiscountStoriesTest` fails when timings shift. No limit bounds a batch of seeds' total CPU. |
