@@ -40,7 +40,7 @@ A restore of 150 seconds of events, on four busy cores, took 8.3 s in all, so a 
 | Have the ledger set aside all rows through one tick after each patch, and archive those | It would be exact. Guards, recomputes and shards each need a case for rows that no commit brought. Not built. |
 | **Record each build's first and last commit for each lane and log, and change builds there** | Chosen. The log alone decides what a commit covers, so it is exact, and the ledger takes ordinary commits. |
 
-Each cut hands the replaced builds on to the next, so control keeps no old jar. In the new cluster they run as side workers, under new ids above every restored fence. A patch ends their turns, in case one is stuck.
+Each cut hands the replaced builds on to the next, so control keeps no old jar. In the new cluster they run as side workers, under new ids above every restored fence. A patch with a recompute ends their turns, in case one is stuck. A plain one is refused until they are over.
 A log flushes at the last of the ticks that it gets together, so the restore stops at each tick where a turn ends.
 Either all lanes get their turns or none does, since a guard would find a difference otherwise. [Then invoices wait](bugs/BK29-restore-reprices-patched-windows.md).
 

@@ -9,7 +9,7 @@ import java.util.Optional;
  * Has a build that a lost cluster replaced compute again what it computed there.
  *
  * @param throughS by log, the tick of its last commit
- * @param successor the id of the version's build. A patch ends the turn, so that it can free one that is stuck.
+ * @param successor the id of the version's build. A patch ends the turn, so until then it needs a recompute.
  */
 public record Turn(Lane lane, String build, List<Long> throughS, String successor) {
     private static final String KEPT = "former+";

@@ -62,8 +62,8 @@ final class NodeFeedHost implements FeedHost {
         Build build = Objects.requireNonNull(node.link().keptBuilds().get(Turn.keptId(turn.build())));
         CompletableFuture<WorkerProcess> process = node.sideWorkers()
                 .lease(build, CompletableFuture.completedFuture(null))
-                .whenComplete((ready, failure) ->
-                        failures.note("run the restored build " + build.id() + " (a patch does without it)", failure));
+                .whenComplete((ready, failure) -> failures.note(
+                        "run the restored build " + build.id() + " (`patch --recompute` does without it)", failure));
         return process.isDone() && !process.isCompletedExceptionally() ? process.join() : null;
     }
 

@@ -51,6 +51,7 @@ final class BuildWatch {
             if (build != null) {
                 loading.add(build.id());
                 judge(version.name(), first ? version.name() : version.trialName(), build.id(), nowMs)
+                        .map(loaded -> unlessTurnsAreOpen(loaded, ledger))
                         .filter(loaded -> loaded.error() != null || !mustAwaitRepair(version.name(), ledger))
                         .map(loaded -> withProgress(loaded, ledger))
                         .ifPresent(verdicts::add);
@@ -58,6 +59,21 @@ final class BuildWatch {
         }
         sinceMs.keySet().retainAll(loading);
         return verdicts;
+    }
+
+    /** A new build ends them, and only a recompute means to reprice their events. */
+    private Change.Loaded unlessTurnsAreOpen(Change.Loaded loaded, @Nullable LedgerSummary ledger) {
+        String version = loaded.version();
+        return loaded.error() == null
+                        && OpenTurns.any(version, state.config, ledger)
+                        && new Recomputes(state.timeline, state.settings).hold(version) == null
+                ? new Change.Loaded(
+                        version,
+                        loaded.build(),
+                        "it would reprice events that replaced builds have yet to compute since the restore; try again once "
+                                + version + " has caught up, or add --recompute",
+                        List.of())
+                : loaded;
     }
 
     /** Until {@link RepairDriver} has held the copies of its version's rows, a build that has loaded stays on trial. */
