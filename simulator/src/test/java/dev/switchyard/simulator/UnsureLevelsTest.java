@@ -147,6 +147,31 @@ class UnsureLevelsTest {
     }
 
     @Test
+    void aBackfillThatTiesWithALateStartLeavesTheSmallerAmount() {
+        long startS = patchAfter(0) + 2;
+        rig.send(startS, 8);
+        assertThat(billedNext()).isEqualTo(160);
+
+        assertThat(rig.send(startS, 4)).isEqualTo(Verdict.ADJUSTED);
+
+        assertThat(billedNext()).isEqualTo(80);
+    }
+
+    @Test
+    void aBackfillBesideAStartThatWasSearchedForNeedsNoLog() {
+        rig = new LevelsRig(List.of(20L), 10, 100, 1, Map.of(), Map.of());
+        Window window = rig.nextLarge();
+        rig.awaitTime(window.startS() + 5);
+        rig.done(new Command.Patch("v1", null, WITH_LEVELS, null));
+        rig.send(window.startS() + 18, 1);
+        LongStream.range(rig.nowS(), rig.nowS() + 800).forEach(rig::awaitTime);
+
+        assertThat(rig.send(window.startS() + 19, 3)).isEqualTo(Verdict.ADJUSTED);
+
+        assertThat(billedNext()).isEqualTo(60);
+    }
+
+    @Test
     void aSealedSpanWaitsUntilTheLogIsSearchedForTheStop() {
         long startS = patchAfter(0);
 

@@ -14,6 +14,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -27,7 +29,9 @@ class LevelKeysTest {
         @Override
         public void configure(Map<String, String> settings) {
             prefix = settings.getOrDefault("prefix", "");
-            LateStartsTest.LoadsSlowly.pause(Long.parseLong(settings.getOrDefault("load_ms", "0")));
+            new CompletableFuture<>()
+                    .completeOnTimeout("", Long.parseLong(settings.getOrDefault("load_ms", "0")), TimeUnit.MILLISECONDS)
+                    .join();
         }
 
         @Override

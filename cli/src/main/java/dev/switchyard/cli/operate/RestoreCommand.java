@@ -386,7 +386,7 @@ public final class RestoreCommand extends ClusterCommand {
         now.history().eras().stream().filter(era -> era.clusterId() != null).reduce((older, newer) -> newer).stream()
                 .flatMap(moved -> moved.ownersLeftBehind(now.settings()))
                 .forEach(owner -> out.note(
-                        "The old cluster's %s had another jar or other settings than v1 here, so backfills into its windows wait for: switchyard restate %s --with VERSION --later-backfills"
+                        "The old cluster's %s had another jar or other settings than v1 here, so backfills into its windows wait. Where other versions had tenants then, add --tenant, and name each one's own code. Run: switchyard restate %s --with VERSION --later-backfills"
                                 .formatted(owner.version(), owner.target().options())));
     }
 

@@ -73,17 +73,20 @@ final class KeyWalk {
                 if (winner.ofSeveral()) {
                     unsure = winner;
                 }
-                boolean holds = !stops && !precedesItsMeter(winner, size);
+                boolean holds = !stops && !precedeTheirMeter(steps, size);
                 set(size, holds ? winner : null, Math.max(timeNanos, checkpointNanos));
             }
         }
     }
 
     /** A new meter knows nothing of what a backfill starts before it, however shortly. */
-    private boolean precedesItsMeter(Step start, int size) {
-        boolean backfilled =
-                start.totals() == Step.Totals.ADJUSTED && !start.replaces() && start.timeNanos() >= checkpointNanos;
-        return backfilled && stillHolding(size) == null && undefined.get(size).isAt(start.timeNanos());
+    private boolean precedeTheirMeter(List<Step> steps, int size) {
+        return nowNanos >= checkpointNanos
+                && stillHolding(size) == null
+                && undefined.get(size).isAt(nowNanos)
+                && steps.stream()
+                        .filter(step -> counts(step, size))
+                        .allMatch(step -> step.totals() == Step.Totals.ADJUSTED && !step.replaces());
     }
 
     void end() {

@@ -43,6 +43,7 @@ final class MissedChanges {
     private final LevelPatch patch;
     private final Map<Key, Long> startsNanos = new HashMap<>();
     private boolean anyInTime;
+    private boolean anyBackfilled;
 
     private MissedChanges(RestateHost node, Order order) {
         this.node = node;
@@ -88,12 +89,20 @@ final class MissedChanges {
             recounts.forEach(recount -> recount.requirePossible(large, cut));
         } catch (Obstacle e) {
             // A backfill can come days after the log has gone. Its level was defined by then, so the rows stand.
-            if (anyInTime || !e.isRefusal()) {
+            if (!anyBackfilled || !e.isRefusal() || hasFailedBefore(cut)) {
                 throw e;
             }
             return List.of();
         }
         return recounts;
+    }
+
+    /** Then a start that came in time is still to be searched for. */
+    private boolean hasFailedBefore(Cut cut) {
+        return anyInTime
+                && cut.unfinished().toMend().stream()
+                        .anyMatch(order -> order.state() == Order.State.OPEN
+                                && order.cells().meets(cells));
     }
 
     private void findStarts(long sizeS, Cut cut) {
@@ -120,6 +129,7 @@ final class MissedChanges {
             LevelChange start = LateStart.in(row, window, patch, routing, node.settings());
             if (start != null && (inTime || start.timeS() >= patch.atS())) {
                 anyInTime |= inTime;
+                anyBackfilled |= !inTime;
                 startsNanos.merge(new Key(row, start), start.timeNanos(), Math::min);
             }
         }

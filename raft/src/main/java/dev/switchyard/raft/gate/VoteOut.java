@@ -154,7 +154,7 @@ public final class VoteOut {
             step = gate.isOpen() ? step.or(() -> advance(peers, own, durable)) : step;
         } else if (informed && !torn) {
             step = step.or(() -> inviters.stream().findFirst().map(VoteOut::join))
-                    .or(() -> skipUsedNumbers(peers))
+                    .or(() -> skipUsedNumbers(peers, members))
                     .or(() -> propose(peers, own));
         }
         due = mayStep ? step.orElse(null) : null;
@@ -205,9 +205,10 @@ public final class VoteOut {
         return new Exclusion(theirs.number(), Stage.PLEDGED, theirs.out(), inviter.replica());
     }
 
-    /** So that a peer's old disk cannot bring back an exclusion that has ended. */
-    private Optional<Exclusion> skipUsedNumbers(List<Report> peers) {
+    /** So that a peer's old disk cannot bring back an exclusion that has ended. A former member's later era is not this group's. */
+    private Optional<Exclusion> skipUsedNumbers(List<Report> peers, List<ReplicaId> members) {
         return peers.stream()
+                .filter(peer -> peer.exclusion().era() <= exclusion.era() || members.contains(peer.replica()))
                 .map(peer -> peer.exclusion().number())
                 .max(Comparator.naturalOrder())
                 .filter(number -> number > exclusion.number())

@@ -241,12 +241,13 @@ final class ReplicaTicker {
                 .whenComplete((done, failure) -> asking.set(false));
     }
 
-    /** A tombstone tells no era. */
+    /** A tombstone tells no era, and a replica that has not caught up may have forgotten it. */
     private void leaveUnlessForked(Report proof, List<Report> answers, Report own) {
-        if (proof.caughtUp() && Report.latestEra(answers) < own.exclusion().era()) {
-            replica.troubles().begin(Troubles.Task.LEAVE, MOVED_ON);
-        } else {
+        if (proof.replica() == null
+                || Report.latestEra(answers) >= own.exclusion().era()) {
             replica.removedBy(proof);
+        } else if (proof.caughtUp()) {
+            replica.troubles().begin(Troubles.Task.LEAVE, MOVED_ON);
         }
     }
 
