@@ -249,7 +249,7 @@ public final class Node implements AutoCloseable {
         clientPort.requireVersion(control::knownVersion);
         ingest.serve(clientPort, peerPort);
         ingest.giveUpSoonWhen(host::isCutOff);
-        control.onChange(new DeclaredDoubt(config, control, ledger)::recordSoon);
+        watcher.every(250, new DeclaredDoubt(config, control, ledger, wall)::recordSoon);
         host.onLeaderChange(ingest::leaderChanged);
 
         int port = config.self().port();

@@ -6,6 +6,7 @@ import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.revision.Cells;
+import dev.switchyard.core.revision.Flaw;
 import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.revision.Unfinished;
 import dev.switchyard.core.rows.LevelTotals;
@@ -75,7 +76,7 @@ public final class LevelHistory {
         return LevelDoubt.withOneAdvice(Stream.concat(
                         losses,
                         left.flaws().stream()
-                                .filter(flaw -> !flaw.awaitsWord())
+                                .filter(Flaw::castsDoubtOnLevels)
                                 .flatMap(flaw -> LevelDoubt.ofFlaw(flaw, left.confirmed())))
                 .map(doubt -> mayPrecedeFounding() ? doubt : doubt.since(sinceS(), settings))
                 .filter(doubt -> doubt.lost().any())

@@ -90,6 +90,11 @@ public record Flaw(
         return cause == Cause.LATER_CORRECTIONS || cause == Cause.RESENDS || cause == Cause.DECLARED_DISK;
     }
 
+    /** Those of a restore do not, since the lost cluster has a doubt of its own. */
+    public boolean castsDoubtOnLevels() {
+        return !awaitsWord() || cause == Cause.DECLARED_DISK;
+    }
+
     public Flaw with(Cells others) {
         return new Flaw(cause, others, inherited, owner);
     }

@@ -121,7 +121,7 @@ final class Revisions {
         ConfirmedLevels word = new ConfirmedLevels(
                 fromS,
                 flaws.all().stream()
-                        .filter(flaw -> !flaw.awaitsWord())
+                        .filter(Flaw::castsDoubtOnLevels)
                         .map(Flaw::cells)
                         .filter(Cells::any)
                         .map(cells ->

@@ -108,6 +108,18 @@ class LevelHistoryTest {
     }
 
     @Test
+    void aDeclaredDiskLeavesAllLaterLevelsInDoubt() {
+        List<Flaw> flaws = List.of(Flaw.ofDeclaredDisk(hour(30).startS(), SETTINGS));
+
+        assertThat(history().doubts(new Unfinished(List.of(), flaws, List.of())))
+                .singleElement()
+                .matches(LevelDoubt::isOpen)
+                .extracting(LevelDoubt::describe)
+                .asString()
+                .contains("confirm-restore --corrections", "confirm-levels");
+    }
+
+    @Test
     void aRestoredClusterSaysNothingOfLevelsUntilItKnowsThoseOfItsFirstJob() {
         Timeline restored = Timeline.founding("v1", true)
                 .withClusterVersion(ClusterVersion.SECOND, SETTINGS)

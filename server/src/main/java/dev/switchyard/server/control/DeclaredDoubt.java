@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Clock;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -23,13 +24,15 @@ public final class DeclaredDoubt {
     private final Settings settings;
     private final ClusterLink link;
     private final LedgerClient ledger;
+    private final Clock wall;
     private CompletableFuture<?> recording = CompletableFuture.completedFuture(null);
 
-    public DeclaredDoubt(NodeConfig config, ClusterLink link, LedgerClient ledger) {
+    public DeclaredDoubt(NodeConfig config, ClusterLink link, LedgerClient ledger, Clock wall) {
         folder = ControlFolder.declaredIn(config.data());
         settings = config.charter().settings();
         this.link = link;
         this.ledger = ledger;
+        this.wall = wall;
     }
 
     /** Before any gate opens. Blocks. */
@@ -40,7 +43,7 @@ public final class DeclaredDoubt {
         Disk.sync(folder);
     }
 
-    /** Call it at each tick. What fails is then tried again. */
+    /** Call it often, also while no tick comes. What fails is then tried again. */
     public synchronized void recordSoon() {
         if (recording.isDone() && link.isInTouch()) {
             recording = CompletableFuture.runAsync(this::record);
@@ -52,8 +55,9 @@ public final class DeclaredDoubt {
             for (Path raised : Disk.exists(folder) ? Disk.list(folder) : List.<Path>of()) {
                 Timeline present = link.timeline();
                 if (present.routing().clusterVersion() >= ClusterVersion.SECOND) {
-                    ledger.giveUp(Flaw.ofDeclaredDisk(present.timeS(), settings))
-                            .join();
+                    // Log time may still be that of the old disk.
+                    long nowS = Math.max(present.timeS(), wall.instant().getEpochSecond());
+                    ledger.giveUp(Flaw.ofDeclaredDisk(nowS, settings)).join();
                 }
                 Files.delete(raised);
             }
