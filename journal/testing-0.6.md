@@ -19,7 +19,9 @@ A script that reads an invoice after an ordinary restore now needs `confirm-rest
 | `level-fixes-2` | Late starts and keys | 5 | 2 |
 | `billing-fixes-2` | Tolerances and mends | 5 | 5 |
 | `edge-fixes-2` | The late list, tokens, the sink | 5 | 5 |
-MORE_ROWS
+| `restore-fixes-2` | Replaced builds in archives and moves | 3 | 3 |
+| `replication-fixes-2` | `declare-current`, parity, clocks | 2 | 0 |
+| `later-fixes-2` | The mends of those fixes | 6 | 3 |
 
 **What this showed.** Over half of what testers found in the fixes was made by the fixes. The two worst came from giving a number where the cluster had only half the data: a [late start without its stop](bugs/BN-late-start-outlives-its-stop.md), and a [tolerance without what had used it](bugs/BN-backfill-gets-tolerance-twice.md).
 Both have since been mended. The second also passed the simulator, whose new checker had the product's formula.
@@ -54,15 +56,18 @@ The [README](../README.md#known-issues) has the main ones, and each has its file
 - The advice of `confirm-levels` is all that guards against a lost backfilled stop.
 - In PostgreSQL, a flaw of some buckets fails the view for all. Another backfill can pass for a lost one of a `distinct` meter, or of an unsealed window. After a lost restatement, the sink can set stale levels aside.
 - After a kill, the Kafka source can name a gap whose records had counted. A full late list stalls the source of 0.5.0. An old `export` that reads no window is not refused.
-- Binary data is accepted, and bills no amount. Over HTTP, a nested line counts if it begins or ends the body.
+- Binary data is accepted, and bills no amount.
 - Nothing limits a tenant's level keys, or checks the room for a restatement. An emptied replica may free too little room. One listing of a huge late list is slow under a new leader.
+- Files that 0.5 wrote never get parity.
 - Some stalls of `bench` with an archive have no known cause.
 
 ## Not done
 
-- SEEDS
+- Seeds 2,301 to 7,300 ran at 9a1920d6, and only 6573 failed. It billed a backfill from before a patch that added its level, which now starts nothing. On later builds only CI's first 1,000 have run.
+- The last mends had no tester: those that the testers of `billing-fixes-2`, `edge-fixes-2`, `restore-fixes-2` and `replication-fixes-2` made, and those after `later-fixes-2`.
 - The scripts of the known bugs were not all run again on the last build, and the record of requests was last checked at 9a1920d6.
 - The simulator has no archive, and its checker still excuses renewed identities. `chaos` learned nothing new. The twins' histories have no guards or caught jobs.
 - `format-tests` has no recorded log of cluster version 2. The upgrade test's main story passes with every gate open, and only its probe fails.
 - `BackfillStep.planOwner` and `Replacements` still decide apart who bills a row.
+- A second reader found these tests looser. `VoteOutTest` declares both wiped disks unasked. `GivenUpEntriesTest` should demand 30 `too_late`. `LogTimeTest` needs an outage of 11 minutes. The twins wait for a mend that a restore gets wrong. `CutOffTokenTest` no longer has `/metrics` refuse. Batches of seeds and the fuzz have 30 minutes for 5.
 - Six planted mistakes are caught only by seeds, which CI does not run. The Kafka tests can time out when three share one core.

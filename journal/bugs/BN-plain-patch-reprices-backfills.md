@@ -12,3 +12,5 @@ Mending all with the kept build would have given the later ones the old price.
 **Cost.** From cluster version 2. If the kept build fails on a backfill, or is caught, the present one mends, as before. So it does after a restore, which brings neither the builds nor the mark.
 
 **Test.** `PatchBeforeMendTest` and `PatchAfterRecomputeTest`. The simulator's `Recipes` no longer takes a later build for a backfill that was billed already.
+
+**Still open** after a restore from an archive. `ArchivedTwinTest` met it: 295,443 for 288,378. `RestoredPatchesTest.aPlainPatchAfterARecomputeRepricesNoBackfill` is expected to fail, and until it passes the twins wait for such a mend before their loss. The archive needs the kept builds, and a mark that other logs can use.

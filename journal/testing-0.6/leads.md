@@ -1,11 +1,11 @@
 # Leads from making the fixes
 
-All come from models' reading, and none was run.
+All come from models' reading, and none was run unless it says so.
 
 | Area | Lead |
 | --- | --- |
 | Replication | `Refiller` and `StrangerVotes.answerAtTheGate` are in no simulation. A stale member and an old copy of a second disk are two witnesses, until they reach the real group. `charter.json.found` outlives a founding by `touch`. `events` and `audit` do not know of entries that were given up. |
-| Restores | No archive has the tolerance that backfills have used. Less parking room may stall a restore. No move carries a guard. |
+| Restores | No archive has the tolerance that backfills have used. Less parking room may stall a restore. No move carries a guard. One restore of an archive of 0.5.0 billed a tenant 2.4% too much, perhaps by a fault of the checker (`later-fixes-2/check_restore_ids.py old`). `Inheritance.givenUpThroughS` ignores `DECLARED_DISK`. |
 | Moves and S3 | A cold `cluster` object stops archiving. The Apache client has not run behind a proxy. |
 | Backfills | Once a row's backfills together pass the tolerance, their order decides which the base bills. A repair that leaves the candidate its build mends exempt meters with a later patch. `Leeway` is stale after a base's patch and a repair. A guard that remembered members across windows could bound a distinct meter's period. |
 | Levels | A backfilled start from before a patch bills nothing, in silence. An order that is given before the fence may end too soon for a tenant on several logs. Two resizes at one time are not named. The Java client's `Usage` lacks `as_of` and `ambiguous_keys`. |

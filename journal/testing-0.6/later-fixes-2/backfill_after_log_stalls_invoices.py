@@ -11,7 +11,7 @@ def main():
         return status == 410 and secs(reply["detail"].split()[-2]) > t + 60 + 10  # That time allows for --max-future.
     until(gone, 150, "the log goes", 1)
     need(c.send([vm("b", 8, t + 19)], backfill=True) == ["adjusted"], "the backfill"); c.sealed(20, t + 40)
-    rows = export(c, t + 40, t + 60, "--wait", "30s"); say(rows if isinstance(rows, str) else "", usage(c, t + 40, t + 60), c.status()["warnings"])
+    rows = export(c, t + 40, t + 60, "--wait", "30s"); say(rows if isinstance(rows, str) else "", usage(c, t + 40, t + 60), c.status()["warnings"], "another tenant:", usage(c, t + 40, t + 60, "other")[0])
     if "abandon" in sys.argv: done = c.cli("restate", "--from", iso(t), "--to", iso(t + 20), "--abandon"); say(done.returncode, done.stdout, done.stderr, str(export(c, t + 40, t + 60))[:500])
     return 180, "a refusal" if isinstance(rows, str) else value(rows)
 run(main)

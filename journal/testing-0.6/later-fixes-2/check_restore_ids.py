@@ -11,7 +11,8 @@ def main():
         for _ in range(150):
             shift = rnd.choice([-8, -7, -1, 0, 1, 5, 6]); n = rnd.randrange(300)
             batch.append(dict(event(f"t{n % 5}", at=time.time() + shift, value=rnd.randrange(10 ** 6), **({"bad": 1} if shift < -4 else {})), id=f"{n}-{int(time.time() - t) // 2 % 12}"))
-        for e, v in zip(batch, c.send(batch, backfill=True)):
+        for e, v in zip(batch, [r["status"] for r in c.call("/v1/events?backfill=true", batch)[1]["results"]]):
+            need(v != "unknown", "a verdict is unknown")
             seen.setdefault(v, []).append(e["id"])
             if v in ("accepted", "adjusted"): want[e["subject"]] = want.get(e["subject"], 0) + e["data"]["value"]
         time.sleep(.25)

@@ -1,6 +1,6 @@
 # Replication's later fixes
 
-Tested at fcce1a60 by a model, on real processes. Causes come from reading the code.
+Tested at fcce1a60, and later with 8b60e852 and 9fc73db8, by a model, on real processes. Causes come from reading the code.
 
 ## 1. After `declare-current`, invoices do not wait while log time stands still (a gap in 1d7351e0)
 
@@ -16,7 +16,7 @@ Log time then waits for `confirm-time`, as it does with no synchronized clock on
 
 **Lead for a fix:** call it by a timer too. The flaw must then reach to the wall clock, since log time is still that of the old disk.
 
-**Script:** `declared_disks_give_whole_invoices.py`: `expected: 200 billed, or the invoice held; got: 100 billed, sealed and complete`. RUNS1
+**Script:** `declared_disks_give_whole_invoices.py`: `expected: 200 billed, or the invoice held; got: 100 billed, sealed and complete`. 2 of 2 runs, and the control passed.
 
 ## 2. A level's stop that `declare-current` lost is billed in all later invoices (a gap in 1d7351e0)
 
@@ -30,9 +30,43 @@ The same, but a VM's stop was lost. Earlier invoices wait. Later ones bill the s
 
 **Lead for a fix:** let that cause through both filters.
 
-**Script:** the same with `--level`: `expected: 0 billed, or the invoice held; got: 80 billed, sealed and complete`. RUNS2
+**Script:** the same with `--level`: `expected: 0 billed, or the invoice held; got: 80 billed, sealed and complete`. 2 of 2 runs. The control passed.
 
-<!--finds-->
+## The mend of both
+
+Both scripts pass with it, and `confirm-restore --corrections` then frees the invoices.
+`DeclaredDiskTest` and `LevelHistoryTest.aDeclaredDiskLeavesAllLaterLevelsInDoubt` fail without it. `GivenUpEntriesTest` and `ChaosTest` passed before its rebase; lint and unit tests passed at 24717432.
+The golden tests after the last rebase did not finish. Neither find was run on an older build, which has no such doubt at all.
+
+For the changelog: after `declare-current`, later invoices with levels also wait for `confirm-restore --corrections` or `confirm-levels`.
+
+## Smaller things
+
+- `journal/testing-0.6/core/returned_partner_loses_events.py` now exits 1 for the wrong reason, since it lacks `confirm-restore`. The copy here has that, and was not run.
+- One rebooted node that `status` tells you to declare holds all invoices so far, though its partner's disk is proven current.
+- `status` repeats the same doubt for each declared node.
+- A removed node that boots is in no `status`, but is ready, and takes events and reads. Its answers were right (`check_removed_node.py`).
+- Files that 0.5.0 wrote get no parity even in later snapshots. The bug's file says so, but the manual says only "Parity mends one page per MiB". `Parity.linkTo` could write what is missing.
+
+## What held
+
+Each ran once.
+
+- `check_members.py`: replicas left a hung disk within 80 s. The removed node stayed out after a pause and after a start, and joined once emptied.
+- `check_newcomers.py`: two newcomers after `declare-current` take the returning member for no second history.
+- A real second history stopped and named the right disk. After its advice was followed, all caught up. The invoice's number was not read.
+- An archive's restore keeps renewals: 20 events billed for 20. Resends during full disks count once: 51 for 51.
+- With a lateness of 6 s, a reboot of 85 s waits for `confirm-time`.
+- Two rebooted clocks that stood still give a warning and `unknown`, as the fix says. With one clock five hours slow, events were accepted after a minute (`check_one_slow_clock.py`). The first script's `--one` gives up sooner, and still exits 1.
+- `check_leaps.py`: a leap of 90 s on control's leader, then two nodes and pauses. A second leap of that clock moved nothing either. With two different clocks leaping, log time followed the lesser, which no promise covers.
+- `check_going_back.py`, twice: a vote-out and `declare-current` beside 0.5.0 keep totals and identities. In the first run, parity mended five damaged files of one log's snapshot.
+  **Both runs then exited 1**, since they had also damaged ledger files that 0.5.0 wrote. So going back to 0.5.0 was never reached.
+
+## Not tested
+
+Refills on a full disk; a disk that fills between two pledges; 850a1700; saving the view again; resends after given-up entries; a checked record under load; the sink after `declare-current`.
+By reading, `Inheritance.givenUpThroughS` ignores `DECLARED_DISK`. So old disks of a log beside a current ledger may bill a resent backfill twice.
+
 ## Changed tests
 
 These verdicts come from reading the diffs.

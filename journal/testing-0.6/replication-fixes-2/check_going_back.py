@@ -15,7 +15,9 @@ def main():
             got = sum(int(row["sum"]) for row in r["adjusted_totals"]) if r else "no answer", set(c.verdicts([dict(e, time=iso(time.time())) for e in events]))
             say(got, c.status().get("warnings")); return got
         c.command("retention", "--log", "20s")
-        for n in (1, 2): c.stop(n); start(n, here); c.settle()
+        of_old = set()
+        for n in (1, 2): c.stop(n); of_old |= {(n, os.path.basename(p)) for p in files("*", "*")[n - 1] if p.endswith(".sst") or "/ids-" in p}; start(n, here); c.settle()
+        say("0.5.0 wrote these, which get no parity:", sorted(of_old))
         now = time.time(); first = int(now) // 10 * 10; events = [event("acme", at=now, value=10) for _ in range(1000)]; c.send(events)
         stop = threading.Event()
         def hurry():
@@ -28,7 +30,7 @@ def main():
         for n in (1, 2, 3): c.kill(n)
         for path in sum(files("ledger", "*") + files("partition-0", "*") + files("control", "*"), []):
             size = os.path.getsize(path)
-            if size: flip(path, size - 1)
+            if size and not any(path.startswith(c.data(n)) and path.endswith(name) for n, name in of_old): flip(path, size - 1)
         say("damaged:", [os.path.basename(p) for p in files("*", "*")[0]])
         for n in (1, 2, 3): start(n, old if n == 3 else here)
         if not until(c.settled, 120): return "all caught up", c.status().get("warnings")

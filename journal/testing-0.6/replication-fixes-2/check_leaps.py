@@ -11,6 +11,6 @@ def main():
         c.set_clock(fast, gain=90); check("a leap"); c.command("backup", c.tmp + "/b.backup")
         c.kill(dead); check("two nodes")
         for n in (right, fast): c.signal(n, signal.SIGSTOP); time.sleep(6); c.signal(n, signal.SIGCONT); check(f"a pause of n{n}")
-        c.set_clock(c.leader("control"), gain=200); check("a leap with two nodes")
+        c.set_clock(fast, gain=200); check("a leap with two nodes")
         return [], bad
 run(main)

@@ -57,7 +57,7 @@ class MovedRestatementTest {
                         .get("effective_from")
                         .asText());
                 window = Window.containing(10, from.getEpochSecond() + 10);
-                new HttpUser(old.api()).awaitLogTime(start(window).plusSeconds(1));
+                new HttpUser(old.api()).awaitLogTime(start(window).plusSeconds(21));
                 old.done("backup", file, "--close");
             }
             try (TestCluster fresh = TestCluster.awaitingRestore(Biller.SHARDED).start()) {

@@ -3,14 +3,17 @@ package dev.switchyard.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.cli.local.Poll;
 import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of a large window that a patch fell into, if it is open when its cluster is lost. */
 class RestoredPatchesTest extends ArchivedCluster {
@@ -24,6 +27,32 @@ class RestoredPatchesTest extends ArchivedCluster {
 
         user().awaitSealed(large);
         assertThat(invoice(large)).isEqualTo("42");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restore brings neither a recompute's builds nor its mark",
+            withExceptions = AssertionError.class)
+    void aPlainPatchAfterARecomputeRepricesNoBackfill() throws Exception {
+        String billed = SetUp.resultOf(() -> {
+            Window large = LargeWindow.startingIn(20, 150);
+            found(large.sizeS(), 1);
+            user().awaitLogTime(Biller.start(large));
+            Window small = Window.containing(SMALL_S, nowS());
+            user().awaitSealed(small);
+            backfill(small);
+            cluster.done("patch", "v1", "--set", "scale=3", "--recompute");
+            awaitArchived();
+            cluster.done("patch", "v1", "--set", "scale=10");
+            assertThat(restore()).as("the time of the loss").isLessThan(large.endS());
+            assertThat(Poll.until(
+                            Duration.ofMinutes(5),
+                            () -> user().get(large, "").path("sealed").asBoolean()))
+                    .isTrue();
+            return invoice(large);
+        });
+
+        assertThat(billed).isEqualTo("21");
     }
 
     @Test

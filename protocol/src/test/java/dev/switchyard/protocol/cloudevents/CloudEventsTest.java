@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CloudEventsTest {
     private static final String TIME = "2027-01-04T10:05:59Z";
@@ -148,6 +149,14 @@ class CloudEventsTest {
             assertThat(CloudEvents.decodeLines(bytes(lines), 2).run().copy()).isEqualTo(clean);
             assertThat(json(lines).run().copy()).isEqualTo(clean);
         }
+    }
+
+    @Test
+    @ExpectedToFail(value = "only what follows a line shows that it was nested", withExceptions = AssertionError.class)
+    void theLastLineOfAnEventThatWasCutIsNotAnEvent() {
+        String text = "{\"data\":{\"quotes\":[\n " + event("quoted", "") + "\n" + event("a", "") + "\n";
+
+        assertThat(CloudEvents.decodeLines(bytes(text), 10).problems()).containsOnlyKeys(0, 1);
     }
 
     @Test
