@@ -39,8 +39,10 @@ The second pass repeated the pattern. Its mends went wrong where they needed dat
 | | c958c4b9, without renewed identities | 2.95; 22.4 | 2.95; 24.1 | 2.77; 23.3 | 2.95 |
 | `--seconds 10 --windows 10s --warm-up 10s` | fdd59754 | 3.02; 28.9 | 2.86; 25.0 | 3.58; 170 | 3.02 |
 | | e0b2e811 | 3.04; 25.0 | 3.11; 25.2 | 3.37; 105 | 3.11 |
+| The same | fdd59754 | 3.10; 33.0 | 2.81; 23.6 | 3.04; 25.1 | 3.04 |
+| | 2f323413 | 2.96; 22.6 | 3.25; 28.5 | 2.84; 24.0 | 2.96 |
 
-Both medians rose by 3%, which is within the range of 0.5.0's own runs. The host was short of CPU in the last round. Backfills, restores, reads of restated rows and the other loads were not timed.
+Each median is within 3% of 0.5.0's, and within the range of its runs. The host was short of CPU in e0b2e811's last round and in 2f323413's second. Backfills, restores, reads of restated rows and the other loads were not timed.
 
 ## Still open
 

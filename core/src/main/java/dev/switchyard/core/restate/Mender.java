@@ -1,6 +1,7 @@
 package dev.switchyard.core.restate;
 
 import dev.switchyard.core.ledger.reply.Selection;
+import dev.switchyard.core.revision.Cells;
 import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.Order;
 import dev.switchyard.core.revision.Recompute;
@@ -15,11 +16,13 @@ import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out each automatic {@link Order} once its window has sealed. Two nodes may do so at once, which only wastes work. */
@@ -58,7 +61,7 @@ public final class Mender {
                 keepOlderBuilds();
                 hasKeptOlderBuilds = true;
             }
-            List<String> failures = mend(node.cut());
+            List<String> failures = mend(mendLevelsTogether(node.cut()));
             restUntilMs = failures.isEmpty() ? restUntilMs : nowMs.getAsLong() + REST_MS;
             return Optional.of(failures);
         } catch (Obstacle e) {
@@ -70,13 +73,16 @@ public final class Mender {
         hasOrders = !cut.unfinished().toMend().isEmpty();
         mendedEpoch = cut.epoch();
         List<String> failures = new ArrayList<>();
-        for (Order order : cut.due().stream().filter(Order::needsMending).toList()) {
+        List<Order> ready = cut.due().stream()
+                .filter(order -> order.needsMending() && (order.levelPatch() == null || isReady(order, cut)))
+                .toList();
+        for (Order order : ready) {
             Window window = order.target().span();
             try {
                 if (order.levelPatch() == null) {
                     mendBackfills(order, cut);
                 } else {
-                    mendLevels(order, cut);
+                    mendLevels(List.of(order));
                 }
             } catch (RuntimeException e) {
                 // Unless an operator or another node has done it meanwhile.
@@ -88,14 +94,35 @@ public final class Mender {
         return failures;
     }
 
-    /** After the backfills, whose mend would take these adjustments back. */
-    private void mendLevels(Order order, Cut cut) {
-        boolean mustWait = cut.unfinished().toMend().stream()
-                .anyMatch(other -> other.recompute() != null && other.cells().meets(order.cells()));
-        if (!mustWait && hasSealed(order.target().span())) {
-            Revise.Begin plan = new Revise.Begin(node.newId(), order.cells(), Map.of(), null, order.levelPatch());
-            new Reconciler(node, plan, begun -> MissedChanges.recounts(node, order, begun)).run();
+    /** Each replay configures the job anew, so a patch's windows share theirs. Returns how things stand afterwards. */
+    private Cut mendLevelsTogether(Cut cut) {
+        Map<LevelPatch, List<Order>> ready = cut.due().stream()
+                .filter(order ->
+                        order.levelPatch() != null && order.state() == Order.State.AUTOMATIC && isReady(order, cut))
+                .collect(Collectors.groupingBy(
+                        order -> Objects.requireNonNull(order.levelPatch()), LinkedHashMap::new, Collectors.toList()));
+        ready.values().removeIf(orders -> orders.size() == 1);
+        try {
+            ready.values().forEach(this::mendLevels);
+        } catch (Obstacle e) {
+            // Each is then tried alone, which names the one that fails.
         }
+        return ready.isEmpty() ? cut : node.cut();
+    }
+
+    /** After the backfills, whose mend would take these adjustments back. */
+    private boolean isReady(Order order, Cut cut) {
+        return cut.unfinished().toMend().stream()
+                        .noneMatch(other ->
+                                other.recompute() != null && other.cells().meets(order.cells()))
+                && hasSealed(order.target().span());
+    }
+
+    private void mendLevels(List<Order> ofOnePatch) {
+        Cells cells = ofOnePatch.stream().map(Order::cells).reduce(Cells.NONE, Cells::union);
+        Revise.Begin plan = new Revise.Begin(
+                node.newId(), cells, Map.of(), null, ofOnePatch.get(0).levelPatch());
+        new Reconciler(node, plan, begun -> MissedChanges.recounts(node, plan, begun)).run();
     }
 
     /** With all its parts, which may have other owners. */

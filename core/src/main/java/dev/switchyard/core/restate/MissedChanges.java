@@ -10,6 +10,7 @@ import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.LateStart;
 import dev.switchyard.core.revision.Order;
 import dev.switchyard.core.revision.Recompute;
+import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.rows.LevelChange;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.timeline.LevelPatch;
@@ -38,24 +39,29 @@ final class MissedChanges {
 
     private final RestateHost node;
     private final Routing routing;
+
+    /** Some whole windows of the largest size. */
     private final Window large;
+
     private final Cells cells;
     private final LevelPatch patch;
     private final Map<Key, Long> startsNanos = new HashMap<>();
     private boolean anyInTime;
     private boolean anyBackfilled;
 
-    private MissedChanges(RestateHost node, Order order) {
+    private MissedChanges(RestateHost node, Revise.Begin plan) {
         this.node = node;
         routing = node.timeline().routing();
-        large = order.target().span();
-        cells = order.cells();
-        patch = Objects.requireNonNull(order.levelPatch());
+        cells = plan.cells();
+        patch = Objects.requireNonNull(plan.levelPatch());
+        long largestS = node.settings().largestS();
+        long fromS = Window.containing(largestS, cells.span().startS()).startS();
+        large = new Window(Window.containing(largestS, cells.span().endS() - 1).endS() - fromS, fromS);
     }
 
     /** None, and so no need of the log, if no key has such a start. */
-    static List<Recount> recounts(RestateHost node, Order order, Cut cut) {
-        return new MissedChanges(node, order).recounts(cut);
+    static List<Recount> recounts(RestateHost node, Revise.Begin plan, Cut cut) {
+        return new MissedChanges(node, plan).recounts(cut);
     }
 
     private List<Recount> recounts(Cut cut) {
@@ -89,7 +95,10 @@ final class MissedChanges {
             recounts.forEach(recount -> recount.requirePossible(large, cut));
         } catch (Obstacle e) {
             // A backfill can come days after the log has gone. Its level was defined by then, so the rows stand.
-            if (!anyBackfilled || !e.isRefusal() || hasFailedBefore(cut)) {
+            if (large.sizeS() > node.settings().largestS()
+                    || !anyBackfilled
+                    || !e.isRefusal()
+                    || hasFailedBefore(cut)) {
                 throw e;
             }
             return List.of();
