@@ -11,10 +11,13 @@ public final class ClusterVersion {
     /** Release 0.6. */
     public static final int SECOND = 2;
 
+    /** Release 0.7. */
+    public static final int THIRD = 3;
+
     /** The range that this build supports. It includes the newest version of the release before. */
     public static final int OLDEST = FIRST;
 
-    public static final int NEWEST = SECOND;
+    public static final int NEWEST = THIRD;
 
     private ClusterVersion() {}
 }
