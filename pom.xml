@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.switchyard</groupId>
   <artifactId>switchyard-parent</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>Switchyard</name>
   <description>Ramps a new version of a stateful stream job while windowed totals stay exact.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.switchyard</groupId>
     <artifactId>switchyard-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>switchyard-conversion</artifactId>
   <description>Turns what releases 0.1 to 0.4 stored into today's state, once.</description>

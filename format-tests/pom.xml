@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.switchyard</groupId>
     <artifactId>switchyard-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>switchyard-format-tests</artifactId>
   <description>Golden copies of what nodes send and store, so that no format changes unnoticed.</description>

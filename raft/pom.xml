@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.switchyard</groupId>
     <artifactId>switchyard-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>switchyard-raft</artifactId>
   <description>Replicated logs on Apache Ratis, behind the rejoin gate.</description>

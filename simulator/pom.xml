@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.switchyard</groupId>
     <artifactId>switchyard-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>switchyard-simulator</artifactId>
   <description>Seeded simulation of the core, and of a node's code for invoices and backups.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.switchyard</groupId>
     <artifactId>switchyard-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>switchyard-storage</artifactId>
   <description>Remembered identities and sealed history on disk, and the stores that hold an archive.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.switchyard</groupId>
     <artifactId>switchyard-parent</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>switchyard-bench-flink</artifactId>

@@ -8,7 +8,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
-    <switchyard.version>0.6.0</switchyard.version>
+    <switchyard.version>0.7.0</switchyard.version>
   </properties>
   <dependencies>
     <!-- To write a job. The worker supplies it at run time. -->

@@ -2,7 +2,7 @@ package dev.switchyard.protocol;
 
 /** A build's number, as its jars have it, and the {@linkplain ClusterVersion cluster versions} at which it can run. */
 public record Release(String number, int oldestVersion, int newestVersion) {
-    public static final String NUMBER = "0.6.0";
+    public static final String NUMBER = "0.7.0";
     public static final Release THIS = new Release(NUMBER, ClusterVersion.OLDEST, ClusterVersion.NEWEST);
 
     public boolean supports(int clusterVersion) {
