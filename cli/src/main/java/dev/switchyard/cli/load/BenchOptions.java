@@ -78,6 +78,14 @@ final class BenchOptions {
     @Nullable
     Duration warmUp;
 
+    @Option(
+            names = "--warm",
+            paramLabel = "TIME",
+            arity = "0..1",
+            fallbackValue = "1m",
+            description = "Measure a warm cluster: first load both versions for this long, or for 1m.")
+    Duration warm = Duration.ZERO;
+
     @Option(names = "--kill", description = "Kill the ledger's leader a third of the way through those seconds.")
     boolean kill;
 
@@ -189,6 +197,8 @@ final class BenchOptions {
                 tls,
                 "kill",
                 kill,
+                "warm_s",
+                warm.toSeconds(),
                 "ramp",
                 Map.of("kind", ramp(), "job", job(), "base_job", baseJob),
                 "cores",
@@ -211,6 +221,10 @@ final class BenchOptions {
                         ? "There was no ramp: v1 owned everything in both phases."
                         : "With two versions, v2 owns " + RAMP_PERCENT
                                 + "% of the traffic in windows that opened after the step.",
+                warm.isZero()
+                        ? "The cluster was still compiling its code, which can be a third of the cost: use --warm for a warm one."
+                        : "Both versions had %s of load before they were measured. Times are from after that."
+                                .formatted(Durations.format(warm.toSeconds())),
                 "CPU is user and kernel time of all nodes and workers, the verifier's reads included, for each million accepted events.",
                 load.rate() == 0
                         ? "Flat out, ack times are mostly time in the sender's full queue: use --rate for latency."

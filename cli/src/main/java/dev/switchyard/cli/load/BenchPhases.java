@@ -49,6 +49,12 @@ final class BenchPhases {
         Stopwatch whole = load.startStopwatch();
         BenchResult.Phase one = oneVersion();
         BenchResult.Phase shadow = options.ramp() == BenchOptions.Ramp.GUARDED ? shadow() : null;
+        if (!options.warm.isZero()) {
+            out.note("Warming both versions up for " + options.warm.toSeconds() + " s.");
+            Thread.sleep(options.warm.toMillis());
+            whole.stop();
+            whole = load.startStopwatch();
+        }
         BenchResult.Phase two = twoVersions();
         Figures figures = whole.stop();
         ResourceMeter.Memory memory = meter.memory();

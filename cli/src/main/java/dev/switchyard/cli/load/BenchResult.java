@@ -9,7 +9,8 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What {@code bench} reports. Rate and cost are those with two versions live; latencies span all phases but the first.
+ * What {@code bench} reports. Rate and cost are those with two versions live; latencies span all phases but the first,
+ * or with {@code --warm} only the last.
  *
  * @param young the warm-up, from the cluster's first event
  * @param ackGapMs the longest time without an ack, through the ramp step and any kill
