@@ -7,6 +7,7 @@ import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Verdicts.Outcome;
+import dev.switchyard.protocol.Waits;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +15,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The reply to some runs, which does not wait for a slow partition.
+ * The reply to some runs, which does not wait for a slow partition. If any has {@link Waits}, those follow at the end, where
+ * a client of release 0.6 does not look.
  *
  * @param verdicts one for each run, in order; empty for a run that is still being judged
  * @param ticket collects the missing ones
@@ -43,6 +45,13 @@ public record Answers(List<Optional<Verdicts>> verdicts, long ticket, boolean st
                     run.details().entrySet(),
                     detail -> out.putVarint(detail.getKey()).putString(detail.getValue()));
         }
+        if (verdicts.stream().anyMatch(answer -> answer.map(Verdicts::waits).isPresent())) {
+            for (Optional<Verdicts> answer : verdicts) {
+                Optional<Waits> waits = answer.map(Verdicts::waits);
+                out.putBoolean(waits.isPresent());
+                waits.ifPresent(known -> known.write(out));
+            }
+        }
         return out.bytes();
     }
 
@@ -54,6 +63,12 @@ public record Answers(List<Optional<Verdicts>> verdicts, long ticket, boolean st
         for (int left = in.getInt(); left > 0; left--) {
             int outcome = in.getByte();
             verdicts.add(outcome == MISSING ? Optional.empty() : Optional.of(read(outcome, in)));
+        }
+        for (int run = 0; run < verdicts.size() && in.hasMore(); run++) {
+            if (in.getBoolean()) {
+                Waits waits = Waits.read(in);
+                verdicts.set(run, verdicts.get(run).map(known -> known.with(waits)));
+            }
         }
         return new Answers(verdicts, ticket, strained);
     }

@@ -123,6 +123,13 @@ final class Chunk {
         }
     }
 
+    /** Tells its deliveries where the time went. Call it before they are settled. */
+    void travelled(Journey.Leg leg) {
+        for (Slots stretch : stretches) {
+            stretch.delivery.journey.answered(leg, stretch.count);
+        }
+    }
+
     /** Gives every event its verdict, an unknown one included. */
     void settle(byte[] codes, long loggedAtS) {
         int position = 0;

@@ -3,6 +3,7 @@ package dev.switchyard.routing;
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.transport.Loops;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Delivery implements BatchResult {
     final CompletableFuture<BatchResult> done = new CompletableFuture<>();
+    final Journey journey;
 
     private final byte[] codes;
     private final long[] loggedAtS;
@@ -31,6 +33,7 @@ final class Delivery implements BatchResult {
     Delivery(int size, Map<Integer, String> refusedLocally) {
         this.refusedLocally = refusedLocally;
         unsettled = size - refusedLocally.size();
+        journey = new Journey(unsettled, Loops.nowMs());
         codes = new byte[unsettled + 1];
         loggedAtS = new long[unsettled + 1];
         codes[unsettled] = Verdict.INVALID.code();

@@ -3,6 +3,7 @@ package dev.switchyard.routing;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.protocol.Waits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -10,6 +11,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
@@ -105,6 +107,10 @@ final class LogQueue {
 
     void answered(Flight flight, Verdicts verdicts, long nowMs) {
         Chunk chunk = flight.chunk;
+        if (flights.contains(flight)) {
+            Waits waits = Objects.requireNonNullElse(verdicts.waits(), Waits.NONE);
+            chunk.travelled(new Journey.Leg(group.value(), flight.address, flight.sentMs, nowMs, waits));
+        }
         if (verdicts.outcome() == Verdicts.Outcome.MALFORMED) {
             byte[] codes = new byte[chunk.count()];
             Arrays.fill(codes, Verdict.INVALID.code());

@@ -1,6 +1,7 @@
 package dev.switchyard.protocol;
 
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A partition's answer to one run of events.
@@ -8,8 +9,14 @@ import java.util.Map;
  * @param loggedAtS the log time at which they were judged
  * @param codes one {@link Verdict#code()} an event, in order; empty unless the outcome is {@code JUDGED}
  * @param details by index, why some of the events are invalid or unknown
+ * @param waits null unless a leader has timed the run
  */
-public record Verdicts(Outcome outcome, long loggedAtS, byte[] codes, Map<Integer, String> details) {
+public record Verdicts(
+        Outcome outcome,
+        long loggedAtS,
+        byte[] codes,
+        Map<Integer, String> details,
+        @Nullable Waits waits) {
     /** Why an event is invalid, if no detail says. */
     public static final String BAD_FORMAT = "the node found that it breaks the format or a limit";
 
@@ -38,6 +45,14 @@ public record Verdicts(Outcome outcome, long loggedAtS, byte[] codes, Map<Intege
 
     public Verdicts(Outcome outcome, long loggedAtS, byte[] codes) {
         this(outcome, loggedAtS, codes, Map.of());
+    }
+
+    public Verdicts(Outcome outcome, long loggedAtS, byte[] codes, Map<Integer, String> details) {
+        this(outcome, loggedAtS, codes, details, null);
+    }
+
+    public Verdicts with(@Nullable Waits other) {
+        return new Verdicts(outcome, loggedAtS, codes, details, other);
     }
 
     public static Verdicts of(Outcome outcome) {

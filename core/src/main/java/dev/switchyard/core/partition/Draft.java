@@ -2,6 +2,7 @@ package dev.switchyard.core.partition;
 
 import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.protocol.Waits;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
@@ -40,7 +41,7 @@ final class Draft {
     }
 
     void confirm() {
-        waiting.forEach(each -> each.reply.accept(each.verdicts));
+        waiting.forEach(each -> each.reply.accept(each.verdicts.with(Waits.inBatch(each.sinceMs, appendedAtMs))));
         waiting.clear();
     }
 

@@ -3,6 +3,7 @@ package dev.switchyard.server.api;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.api.events.EventsRoute;
+import dev.switchyard.server.api.events.NodeNames;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.api.reads.UsageRoute;
 import dev.switchyard.server.api.reads.WindowRoutes;
@@ -69,6 +70,7 @@ public final class HttpApi implements AutoCloseable {
                         node.turnstile(),
                         node.invalid(),
                         node.metrics(),
+                        new NodeNames(node.link()::members),
                         node.memory(),
                         limits,
                         decoders)

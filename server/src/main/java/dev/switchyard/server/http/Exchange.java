@@ -119,7 +119,8 @@ final class Exchange {
                     head.headers(),
                     whole,
                     network,
-                    () -> isAllowed(route));
+                    () -> isAllowed(route),
+                    beganNs);
             CompletableFuture<Response> answer = route.handler().handle(request);
             return (route.method().equals("GET") ? answer.thenApply(read -> whileAllowed(route, read)) : answer)
                     .exceptionally(Exchange::explain);

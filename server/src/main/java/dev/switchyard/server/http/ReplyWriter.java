@@ -2,6 +2,7 @@ package dev.switchyard.server.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.switchyard.choice.AckTiming;
 import dev.switchyard.protocol.Bytes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -104,7 +105,7 @@ final class ReplyWriter {
                 && !isHead()
                 && request.protocolVersion().equals(HttpVersion.HTTP_1_1)
                 && response.contentType().equals(Response.JSON)
-                && response.headers().isEmpty()
+                && response.headers().size() == (response.headers().containsKey(AckTiming.HEADER) ? 1 : 0)
                 && response.rest() == null
                 && response.body().length() <= SLICE_BYTES;
     }
@@ -113,12 +114,16 @@ final class ReplyWriter {
     private void writeAtOnce(Runnable then) {
         onProgress.run();
         Bytes body = response.body();
-        byte[] length = (body.length() + "\r\n\r\n").getBytes(US_ASCII);
+        String timing = response.headers().get(AckTiming.HEADER);
+        byte[] endOfHead = (timing == null
+                        ? body.length() + "\r\n\r\n"
+                        : body.length() + "\r\n" + AckTiming.HEADER + ": " + timing + "\r\n\r\n")
+                .getBytes(US_ASCII);
         byte[] head = request.method().equals(HttpMethod.POST) ? PLAIN_HEAD : PLAIN_READ_HEAD;
         ByteBuf whole = context.alloc()
-                .ioBuffer(head.length + length.length + body.length())
+                .ioBuffer(head.length + endOfHead.length + body.length())
                 .writeBytes(head)
-                .writeBytes(length)
+                .writeBytes(endOfHead)
                 .writeBytes(body.array(), body.offset(), body.length());
         // A closed connection has no encoder, and fails any write.
         Objects.requireNonNullElse(context.pipeline().context(HttpResponseEncoder.class), context)

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param parameters those of the path and of the query, decoded
  * @param network the thread of its connection
  * @param isAllowed whether its token still holds, for work that takes long. Any thread may ask.
+ * @param beganNs when its head was read, by {@link System#nanoTime}
  */
 public record Request(
         Grant grant,
@@ -36,13 +37,25 @@ public record Request(
         HttpHeaders headers,
         Bytes body,
         Executor network,
-        BooleanSupplier isAllowed) {
+        BooleanSupplier isAllowed,
+        long beganNs) {
     private static final Duration MAX_WAIT = Duration.ofSeconds(60);
     /** The plus sign of an offset arrives as a space when a query is typed by hand. */
     private static final Pattern LOST_PLUS = Pattern.compile("(?<=:\\d\\d(\\.\\d{1,9})?) (?=\\d)");
 
+    /** One that begins now. */
+    public Request(
+            Grant grant,
+            Map<String, String> parameters,
+            HttpHeaders headers,
+            Bytes body,
+            Executor network,
+            BooleanSupplier isAllowed) {
+        this(grant, parameters, headers, body, network, isAllowed, System.nanoTime());
+    }
+
     public Request withBody(Bytes other) {
-        return new Request(grant, parameters, headers, other, network, isAllowed);
+        return new Request(grant, parameters, headers, other, network, isAllowed, beganNs);
     }
 
     public @Nullable String optional(String name) {

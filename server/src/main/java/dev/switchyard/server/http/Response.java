@@ -10,6 +10,7 @@ import dev.switchyard.protocol.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,12 @@ public record Response(
 
     public static Response of(int status, String contentType, Bytes body) {
         return new Response(status, contentType, body, Map.of());
+    }
+
+    public Response withHeader(String name, String value) {
+        Map<String, String> all = new HashMap<>(headers);
+        all.put(name, value);
+        return new Response(status, contentType, body, all, rest, written);
     }
 
     public static String plain(BigDecimal sum) {

@@ -45,7 +45,7 @@ final class ClientCheck {
                 arrays.give(checked.array());
             }
             problems.putAll(verdicts.details());
-            return new Verdicts(verdicts.outcome(), verdicts.loggedAtS(), verdicts.codes(), problems);
+            return new Verdicts(verdicts.outcome(), verdicts.loggedAtS(), verdicts.codes(), problems, verdicts.waits());
         });
     }
 

@@ -4,6 +4,7 @@ import dev.switchyard.client.BatchResult;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.PieceTable;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
@@ -100,7 +101,8 @@ public final class Ingest implements AutoCloseable {
         scout = new LeaderScout(config, link, replicas);
         this.refusals = refusals;
 
-        submissions = new Submissions(settings.partitions(), loop, gauge::isStrained);
+        submissions = new Submissions(settings.partitions(), loop, gauge::isStrained)
+                .tellingWaitsWhile(() -> link.timeline().routing().clusterVersion() >= ClusterVersion.THIRD);
         ClientCheck clientCheck = new ClientCheck();
         local = refusals.around(ingress);
         fromClients = new ClientTurns(

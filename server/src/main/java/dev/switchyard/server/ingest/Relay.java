@@ -4,6 +4,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Verdicts.Outcome;
+import dev.switchyard.protocol.Waits;
 import dev.switchyard.routing.Carrier;
 import dev.switchyard.routing.Grid;
 import dev.switchyard.routing.Leaders;
@@ -50,11 +51,17 @@ final class Relay implements PartitionIngress {
         final CompletableFuture<Verdicts> answer = new CompletableFuture<>();
         final Run run;
         final String leader;
+        final long gatheredMs = Loops.nowMs();
         long deposedMs = NEVER;
 
         Passage(Run run, String leader) {
             this.run = run;
             this.leader = leader;
+        }
+
+        Verdicts timed(Verdicts said, long sentMs) {
+            Waits waits = said.waits();
+            return waits == null ? said : said.with(waits.relayed(sentMs - gatheredMs, Loops.nowMs() - sentMs, leader));
         }
     }
 
@@ -141,13 +148,14 @@ final class Relay implements PartitionIngress {
     }
 
     private void send(String leader, List<Passage> passages) {
+        long sentMs = Loops.nowMs();
         List<CompletableFuture<Verdicts>> answers = elsewhere.carry(
                 leader, passages.stream().map(passage -> passage.run).toList());
         for (int run = 0; run < passages.size(); run++) {
-            CompletableFuture<Verdicts> answer = passages.get(run).answer;
+            Passage passage = passages.get(run);
             answers.get(run)
-                    .whenComplete((verdicts, failure) ->
-                            answer.complete(failure == null ? verdicts : Verdicts.of(outcomeOf(failure))));
+                    .whenComplete((verdicts, failure) -> passage.answer.complete(
+                            failure == null ? passage.timed(verdicts, sentMs) : Verdicts.of(outcomeOf(failure))));
         }
     }
 

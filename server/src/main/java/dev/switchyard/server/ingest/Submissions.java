@@ -38,10 +38,18 @@ final class Submissions {
     /** Random, so that no ticket is guessed, or is good again after a restart. */
     private final SecureRandom random = new SecureRandom();
 
+    private BooleanSupplier tellsWaits = () -> false;
+
     Submissions(int partitions, ScheduledExecutorService loop, BooleanSupplier strained) {
         this.strained = strained;
         this.partitions = partitions;
         this.loop = loop;
+    }
+
+    /** While this holds, answers say where the runs waited. Call it before any use. */
+    Submissions tellingWaitsWhile(BooleanSupplier allowed) {
+        tellsWaits = allowed;
+        return this;
     }
 
     /** As {@link #submit}, and it takes back the array of a request whose runs were all judged. */
@@ -101,9 +109,10 @@ final class Submissions {
     private Answers whatIsReady(List<CompletableFuture<Verdicts>> runs) {
         List<Optional<Verdicts>> verdicts = new ArrayList<>(runs.size());
         List<CompletableFuture<Verdicts>> missing = new ArrayList<>();
+        boolean timed = tellsWaits.getAsBoolean();
         for (CompletableFuture<Verdicts> run : runs) {
             if (run.isDone()) {
-                verdicts.add(Optional.of(run.join()));
+                verdicts.add(Optional.of(timed ? run.join() : run.join().with(null)));
             } else {
                 verdicts.add(Optional.empty());
                 missing.add(run);

@@ -1,5 +1,6 @@
 package dev.switchyard.server.metrics;
 
+import dev.switchyard.choice.AckTiming;
 import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.protocol.Bytes;
@@ -56,6 +57,8 @@ public final class NodeMetrics {
             .classicUpperBounds(0.005, 0.01, 0.015, 0.02, 0.03, 0.05, 0.1, 0.25, 0.5, 1, 2.5, 10)
             .withoutExemplars()
             .register(registry);
+
+    private final AckPhases phases = new AckPhases(registry);
 
     public NodeMetrics() {
         // A series that starts at its first increase shows no rate for that increase.
@@ -114,6 +117,10 @@ public final class NodeMetrics {
 
     public void observeAck(long nanos) {
         acks.observe(nanos / 1e9);
+    }
+
+    public void observe(AckTiming timing) {
+        phases.observe(timing);
     }
 
     void observeTimeToFinal(double seconds) {

@@ -19,6 +19,7 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.protocol.Waits;
 import dev.switchyard.protocol.Widths;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
@@ -302,7 +303,8 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
             if (verdicts.outcome() == Verdicts.Outcome.JUDGED || verdicts.outcome() == Verdicts.Outcome.NO_ROOM) {
                 gauge.judged(possible == Intake.RESENDS_AT_TICK ? 0 : Loop.nowMs() - askedMs);
             }
-            reply.complete(verdicts);
+            Waits waits = verdicts.waits();
+            reply.complete(waits == null ? verdicts : verdicts.with(waits.between(askedMs, Loop.nowMs())));
         });
         return reply;
     }

@@ -1,5 +1,7 @@
 package dev.switchyard.server.api.events;
 
+import dev.switchyard.choice.AckTiming;
+import dev.switchyard.choice.Phase;
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -43,6 +45,7 @@ public final class EventsRoute {
     private final Turnstile turnstile;
     private final InvalidEvents invalid;
     private final NodeMetrics metrics;
+    private final NodeNames names;
     private final Executor decoders;
     private final VerdictWriter.Texts texts;
     private final Route.BodyRoom bodies;
@@ -55,6 +58,7 @@ public final class EventsRoute {
             Turnstile turnstile,
             InvalidEvents invalid,
             NodeMetrics metrics,
+            NodeNames names,
             MemoryBudget memory,
             HttpLimits limits,
             Executor decoders) {
@@ -62,6 +66,7 @@ public final class EventsRoute {
         this.turnstile = turnstile;
         this.invalid = invalid;
         this.metrics = metrics;
+        this.names = names;
         this.decoders = decoders;
         texts = new VerdictWriter.Texts(settings);
         MemoryAccount account = memory.account(MemoryBudget.Use.REQUESTS);
@@ -80,13 +85,14 @@ public final class EventsRoute {
     }
 
     private CompletableFuture<Response> post(Request request) {
+        AckClock clock = new AckClock(request.beganNs()).lap(Phase.READ);
         long work = BodyGlance.work(request.headers(), request.body());
         Turnstile.Pass atOnce = turnstile.tryEnter(work);
-        return atOnce != null ? turnstile.use(atOnce, () -> take(request)) : takeInTurn(request, work);
+        return atOnce != null ? turnstile.use(atOnce, () -> take(request, clock)) : takeInTurn(request, work, clock);
     }
 
     /** The body waits outside the heap, where the collector would copy it again and again. */
-    private CompletableFuture<Response> takeInTurn(Request request, long work) {
+    private CompletableFuture<Response> takeInTurn(Request request, long work, AckClock clock) {
         Bytes sent = request.body();
         List<String> tenants = BodyGlance.firstTenants(request.headers(), sent);
         Request head = request.withBody(Bytes.EMPTY);
@@ -104,7 +110,8 @@ public final class EventsRoute {
                                             "this node has too many requests waiting, and took nothing of this one",
                                             Map.of("Retry-After", Long.toString(refused.retryAfterS())));
                                 }
-                                return turnstile.use(pass, () -> take(head.withBody(onHeap(kept))));
+                                return turnstile.use(
+                                        pass, () -> take(head.withBody(onHeap(kept)), clock.lap(Phase.QUEUE)));
                             } finally {
                                 kept.release();
                             }
@@ -122,7 +129,7 @@ public final class EventsRoute {
         return body.bytes();
     }
 
-    private CompletableFuture<Response> take(Request request) {
+    private CompletableFuture<Response> take(Request request, AckClock clock) {
         Bytes sent = request.body();
         boolean lent = sent.length() <= Route.LENT_BODY_BYTES;
         // A small body is decoded while it is still in the core's cache.
@@ -130,39 +137,51 @@ public final class EventsRoute {
                 ? null
                 : EventBody.isCompressed(request.headers()) ? GZIPS.get().inflate(sent) : sent;
         if (text != null) {
-            return submit(request, text, RUNS.get());
+            return submit(request, text, RUNS.get(), clock);
         }
         return CompletableFuture.completedFuture(lent ? request.withBody(Bytes.of(sent.copy())) : request)
-                .thenComposeAsync(this::submitLarge, decoders);
+                .thenComposeAsync(whole -> submitLarge(whole, clock), decoders);
     }
 
-    private CompletableFuture<Response> submitLarge(Request request) {
+    private CompletableFuture<Response> submitLarge(Request request, AckClock clock) {
         try (DecodeRoom.Turn turn = room.turn()) {
+            clock.lap(Phase.QUEUE);
             Bytes body = request.body();
             if (EventBody.isCompressed(request.headers())) {
                 body = EventBody.inflate(body, turn);
             } else {
                 turn.reserve(body.length());
             }
-            return submit(request, body, new Encoder(body.length() / 2));
+            return submit(request, body, new Encoder(body.length() / 2), clock);
         }
     }
 
-    private CompletableFuture<Response> submit(Request request, Bytes body, Encoder run) {
+    private CompletableFuture<Response> submit(Request request, Bytes body, Encoder run, AckClock clock) {
         boolean backfill = request.flag("backfill");
         PieceTable table = backfill ? null : pieces.current();
         DecodedEvents events = EventBody.decode(request.headers(), body, run, table);
         VerdictWriter writer = new VerdictWriter(texts, events.count(), events.problems(), metrics, bodies.bytes());
+        clock.lap(Phase.DECODE);
         if (events.invalid().isEmpty()) {
-            return judge(events, backfill, table).thenApplyAsync(writer::write, request.network());
+            return judge(events, backfill, table)
+                    .thenApplyAsync(judged -> reply(writer, judged, clock), request.network());
         }
         long heldBytes = Math.min(
                 events.invalid().size() * BYTES_PER_PROBLEM, bodies.bytes().capacity() / 2);
         bodies.takeOrRefuse(heldBytes);
         return judge(events, backfill, table)
                 .thenCombineAsync(
-                        invalid.keep(events.invalid(), 0), (judged, kept) -> writer.write(judged), request.network())
+                        invalid.keep(events.invalid(), 0),
+                        (judged, kept) -> reply(writer, judged, clock),
+                        request.network())
                 .whenComplete((response, failure) -> bodies.bytes().give(heldBytes));
+    }
+
+    private Response reply(VerdictWriter writer, @Nullable BatchResult judged, AckClock clock) {
+        Response verdicts = writer.write(judged);
+        AckTiming timing = clock.stop(judged, names);
+        metrics.observe(timing);
+        return verdicts.withHeader(AckTiming.HEADER, timing.header());
     }
 
     private CompletableFuture<? extends @Nullable BatchResult> judge(
