@@ -27,16 +27,21 @@ public record Charter(
         List<Member> founders,
         boolean awaitsRestore,
         FirstJob firstJob) {
+    private static final int LAST_FORMAT_BEFORE_CLUSTER_VERSIONS = 3;
+
     /** The newest that this release reads. */
-    public static final int FORMAT = 5;
+    public static final int FORMAT = 6;
 
     /** What release 0.5 wrote. Such a cluster begins at the first cluster version, whichever release its founders run. */
     public static final int PREVIOUS_FORMAT = 4;
 
-    private static final int LAST_FORMAT_BEFORE_CLUSTER_VERSIONS = 3;
-
     public Charter {
         firstJob = Objects.requireNonNullElse(firstJob, FirstJob.STOCK);
+    }
+
+    /** Each cluster version has a format of its own, so that no older release founds a cluster from a newer charter. */
+    public static int formatOf(int firstClusterVersion) {
+        return LAST_FORMAT_BEFORE_CLUSTER_VERSIONS + firstClusterVersion;
     }
 
     /** Whether release 0.4 or an earlier one made it. What it founds must stay what it founded then. */
@@ -46,7 +51,7 @@ public record Charter(
 
     /** Of its first epoch. Every release that reads the charter must found the same cluster from it. */
     public int firstClusterVersion() {
-        return format <= PREVIOUS_FORMAT ? ClusterVersion.FIRST : ClusterVersion.SECOND;
+        return Math.max(ClusterVersion.FIRST, format - LAST_FORMAT_BEFORE_CLUSTER_VERSIONS);
     }
 
     /** Until a restore has brought the old cluster's identities, a resend with a new time would count again. */
