@@ -35,6 +35,7 @@ public final class LongNames {
     private int @Nullable [] counted;
 
     private long stretch;
+    private boolean waived;
 
     public LongNames(IdentityKey key) {
         this.key = key;
@@ -46,6 +47,11 @@ public final class LongNames {
             bytesByTenant.clear();
             counted = null;
         }
+    }
+
+    /** While this holds, names are counted but none has to wait. */
+    public void waive(boolean isWaived) {
+        waived = isWaived;
     }
 
     /** Whether the event's series, which has this hash and no number, may get one. */
@@ -65,7 +71,7 @@ public final class LongNames {
         if (table[slot] == mark) {
             return true;
         }
-        if (bytes[0] >= UNREMEMBERED_BYTES + LIMIT_BYTES) {
+        if (!waived && bytes[0] >= UNREMEMBERED_BYTES + LIMIT_BYTES) {
             return false;
         }
         table[slot] = mark;

@@ -77,6 +77,7 @@ final class Admission {
     private @Nullable Search search;
     private boolean anyHeldBack;
     private boolean archived;
+    private boolean due;
 
     Admission(
             Settings settings,
@@ -147,6 +148,8 @@ final class Admission {
             longNames.advance(0);
         }
         longNames.advance(logTimeS);
+        due = intake == Intake.DUE;
+        longNames.waive(due);
         anyHeldBack = false;
         block.number(run);
         if (!findValid()) {
@@ -165,7 +168,7 @@ final class Admission {
             return verdicts;
         }
         long unopened = EventFormat.nanos(settings.nextBoundaryS(logTimeS), 0);
-        parking.beginRun(archived);
+        parking.beginRun(archived, due);
         byte[] codes = judgeTimes(logTimeS, realTimeMs, unopened);
         if (ifLate != Verdict.TOO_LATE) {
             rejudgeLate(codes, ifLate);
@@ -178,7 +181,7 @@ final class Admission {
         acceptNew(codes, logTimeS, draft);
         keepAccepted(codes, unopened);
         Map<Integer, String> details = anyHeldBack ? explainHeldBack(codes) : parking.turnedAway();
-        if (intake != Intake.LATE_LIST) {
+        if (intake != Intake.LATE_LIST && !intake.isFromInbox()) {
             Map<Integer, String> unlisted =
                     refusals.addUntimely(codes, run::reread, logTimeS, room.lateListIsFullFor());
             if (!unlisted.isEmpty()) {
@@ -250,7 +253,7 @@ final class Admission {
     }
 
     private boolean isHeldBack(int event) {
-        return run.isHeldBack(event) || (!archived && held.holds(run, event));
+        return run.isHeldBack(event) || (!archived && !due && held.holds(run, event));
     }
 
     /** What the last run waits for. */

@@ -17,7 +17,19 @@ public enum Intake {
     /** The log has no room for new identities, so it answers only resends. */
     RESENDS_ONLY,
     /** Likewise, and the answers wait for the next tick's entry, since the followers have room for no other. */
-    RESENDS_AT_TICK;
+    RESENDS_AT_TICK,
+    /**
+     * An inbox delivers events that it has answered for. The run follows a varint with their {@code logged_by}. A log whose time
+     * is past that has had them before, and answers with its time and no verdicts. None goes on a list of refusals, since
+     * the inbox keeps each until it counts.
+     */
+    STORED,
+    /** As {@link #STORED}, for events that this log's time waits for. So no limit that only time lifts holds them back. */
+    DUE;
+
+    public boolean isFromInbox() {
+        return this == STORED || this == DUE;
+    }
 
     public boolean lacksRoom() {
         return this == RESENDS_ONLY || this == RESENDS_AT_TICK;

@@ -36,6 +36,7 @@ final class ParkingShares {
 
     // Of the run being judged.
     private boolean archived;
+    private boolean due;
     private boolean measured;
     private boolean counting;
     private long freeBytes;
@@ -46,7 +47,9 @@ final class ParkingShares {
         this.room = room;
     }
 
-    void beginRun(boolean ofArchive) {
+    /** @param isDue as for {@link Intake#DUE}: its events use up their tenants' shares, but are parked whatever is left */
+    void beginRun(boolean ofArchive, boolean isDue) {
+        due = isDue;
         archived = ofArchive;
         measured = false;
         turnedAway = Map.of();
@@ -79,7 +82,7 @@ final class ParkingShares {
         }
         EventReader event = run.reread(index);
         String tenant = event.tenant();
-        if (byTenant.getOrDefault(tenant, 0L) + 2L * event.mostPlainBytes() > freeBytes) {
+        if (!due && byTenant.getOrDefault(tenant, 0L) + 2L * event.mostPlainBytes() > freeBytes) {
             turnAway(tenant, index);
             return false;
         }

@@ -135,17 +135,19 @@ public final class PartitionLeader {
             long nowMs,
             Consumer<Verdicts> reply) {
         Bytes events = run;
-        long wantedS = timeS;
-        if (intake == Intake.ARCHIVED) {
+        long namedS = timeS;
+        if (intake == Intake.ARCHIVED || intake.isFromInbox()) {
             Decoder in = new Decoder(run);
-            wantedS = in.getVarint();
+            namedS = in.getVarint();
             events = in.getRest();
         }
         if (admission == null || timeS == 0) {
             reply.accept(Verdicts.of(Outcome.NOT_LEADER));
         } else if (run.length() > EventFormat.MAX_RUN_BYTES) {
             reply.accept(Verdicts.of(Outcome.MALFORMED));
-        } else if (catchingUp || wantedS != timeS || isBackedUp(nowMs)) {
+        } else if (intake.isFromInbox() && timeS > namedS) {
+            reply.accept(new Verdicts(Outcome.JUDGED, timeS, new byte[0]));
+        } else if (catchingUp || (intake == Intake.ARCHIVED && namedS != timeS) || isBackedUp(nowMs)) {
             reply.accept(Verdicts.of(Outcome.OVERLOADED));
         } else {
             if (admission.mostBytes() + 3L * run.length() > MAX_BATCH_BYTES) {
@@ -224,7 +226,7 @@ public final class PartitionLeader {
     }
 
     private Verdict ifLate(Intake intake) {
-        if (intake == Intake.LIVE) {
+        if (intake == Intake.LIVE || intake.isFromInbox()) {
             return Verdict.TOO_LATE;
         }
         boolean hasRoom = unrecorded.size() < MAX_KEPT_BACKFILLS
