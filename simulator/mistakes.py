@@ -67,6 +67,9 @@ MISTAKES = {
     "an identity is forgotten at exactly `time + lateness`": [
         ("PartitionState", "settings.latenessS() + 1", "settings.latenessS() - 2"),
     ],
+    "a ramp ships the code that a repair gave its candidate": [
+        ("control/RampRules", "Refusal.ifAny(objectionToBorrowed(state, asked.version()));", ""),
+    ],
     "`too_late` never says that it may have counted": [
         ("Admission", "doubtful ? Verdict.MAY_HAVE_COUNTED : verdict.code()", "verdict.code()"),
     ],

@@ -111,7 +111,8 @@ final class StatusText {
                     version.buckets(),
                     lag(status, version.name()),
                     version.build().id(),
-                    job(version.build()));
+                    (version.borrowedFrom() == null ? "" : version.borrowedFrom() + "'s, not its own: ")
+                            + job(version.build()));
         }
         return table.toString();
     }

@@ -94,10 +94,11 @@ public final class RelivedControl {
         List<JobVersion> versions = jobs.versions().stream()
                 .filter(version -> version.stage() != JobVersion.Stage.LOADING)
                 .map(version -> new JobVersion(
-                        version.name(),
-                        version.build(),
-                        needed.contains(version.name()) ? JobVersion.Stage.DEPLOYED : version.stage(),
-                        null))
+                                version.name(),
+                                version.build(),
+                                needed.contains(version.name()) ? JobVersion.Stage.DEPLOYED : version.stage(),
+                                null)
+                        .borrowing(version.borrowed()))
                 .toList();
         Ramp ramp = jobs.ramp();
         Map<String, Build> builds = buildsOfHeads(point);

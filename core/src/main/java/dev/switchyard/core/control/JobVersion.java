@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param trial a patch that workers are loading on the side; it replaces the build only once it has loaded
  * @param replaced its earlier builds that had a jar, oldest first; null if it has had none since cluster version 2
  * @param formerSources likewise, those of its earlier builds' meters that the present one lacks
+ * @param borrowed what of its build is another version's; null if nothing has been since cluster version 3
+ * @param trialBorrowed likewise, of its trial
  */
 public record JobVersion(
         String name,
@@ -24,9 +26,11 @@ public record JobVersion(
         Stage stage,
         @Nullable Build trial,
         @Nullable List<JarBuild> replaced,
-        @Nullable List<MeterDefinitions.Source> formerSources) {
+        @Nullable List<MeterDefinitions.Source> formerSources,
+        @Nullable Borrowed borrowed,
+        @Nullable Borrowed trialBorrowed) {
     public JobVersion(String name, Build build, Stage stage, @Nullable Build trial) {
-        this(name, build, stage, trial, null, null);
+        this(name, build, stage, trial, null, null, null, null);
     }
 
     /** Enough of a build to tell whether another has its jar, or its settings too. */
@@ -72,11 +76,16 @@ public record JobVersion(
     }
 
     JobVersion at(Stage next) {
-        return new JobVersion(name, build, next, null, replaced, formerSources);
+        return new JobVersion(
+                name, build, next, null, replaced, formerSources, next == Stage.RETIRED ? null : borrowed, null);
     }
 
-    JobVersion trying(Build next) {
-        return new JobVersion(name, build, Stage.DEPLOYED, next, replaced, formerSources);
+    JobVersion trying(Build next, @Nullable Borrowed ofNext) {
+        return new JobVersion(name, build, Stage.DEPLOYED, next, replaced, formerSources, borrowed, ofNext);
+    }
+
+    public JobVersion borrowing(@Nullable Borrowed parts) {
+        return new JobVersion(name, build, stage, trial, replaced, formerSources, parts, trialBorrowed);
     }
 
     JobVersion running(Build next, int clusterVersion) {
@@ -91,7 +100,9 @@ public record JobVersion(
                 Stage.DEPLOYED,
                 null,
                 earlier.isEmpty() ? null : earlier,
-                dropped.isEmpty() ? null : dropped);
+                dropped.isEmpty() ? null : dropped,
+                next.equals(trial) ? trialBorrowed : borrowed,
+                null);
     }
 
     /** Of the meters that any of its builds has defined. */

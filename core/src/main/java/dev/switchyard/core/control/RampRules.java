@@ -58,6 +58,7 @@ public final class RampRules {
     /** The plan that the command would start now. */
     public static Plan planFor(ControlState state, Command.RampStart asked) {
         requireCandidate(state.config, asked.version());
+        Refusal.ifAny(objectionToBorrowed(state, asked.version()));
         Ramp ramp = state.config.ramp();
         Command.RampStart start = ramp != null && ramp.unfinished() ? continuing(ramp, asked) : asked;
         CommandCheck.tenants(start.first(), start.last());
@@ -89,7 +90,7 @@ public final class RampRules {
         }
         requireCandidate(state.config, step.version());
         CommandCheck.tenants(step.first(), step.last());
-        Refusal.ifAny(objectionToCaught(state.config, step));
+        Refusal.ifAny(objectionToRise(state, step));
         Instant soonest = Words.time(state.settings.nextBoundaryS(state.timeS()));
         Instant at = Objects.requireNonNullElse(step.at(), soonest);
         Refusal.unless(!at.isBefore(soonest), at + " has passed; the next boundary is " + soonest);
@@ -100,13 +101,24 @@ public final class RampRules {
         return take(step, Objects.requireNonNull(buckets));
     }
 
+    /** Why the candidate's build may get no more traffic; null if it may, or the step gives it none. */
+    public static @Nullable String objectionToRise(ControlState state, Command.RampSet step) {
+        if (step.percent() <= percentSoFar(state.config)) {
+            return null;
+        }
+        String caught = objectionToCaught(state.config, step.version());
+        return caught != null ? caught : objectionToBorrowed(state, step.version());
+    }
+
+    public static @Nullable String objectionToBorrowed(ControlState state, String version) {
+        return Borrowed.objection(state, VersionRules.deployed(state.config, version));
+    }
+
     /** No node runs a build that has kept state or added late, so each window that it got would stay pending. */
-    public static @Nullable String objectionToCaught(Config config, Command.RampSet step) {
+    private static @Nullable String objectionToCaught(Config config, String version) {
         var caught = config.lateUses()
-                .get(VersionRules.deployed(config, step.version()).build().id());
-        return caught == null || step.percent() <= percentSoFar(config)
-                ? null
-                : "patch " + step.version() + " first, since it cannot run: " + caught.error();
+                .get(VersionRules.deployed(config, version).build().id());
+        return caught == null ? null : "patch " + version + " first, since it cannot run: " + caught.error();
     }
 
     /** The ramp begins now, so that no other candidate gets in between. */

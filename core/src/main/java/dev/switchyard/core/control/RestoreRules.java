@@ -134,7 +134,7 @@ final class RestoreRules {
                     kept.put(Turn.keptId(adopted.build().id()), adopted.build());
                 }
                 adopted = adopted == null
-                        ? new JobVersion(name, build, version.stage(), null)
+                        ? new JobVersion(name, build, version.stage(), null).borrowing(version.borrowed())
                         : adopted.running(build, ClusterVersion.SECOND).at(version.stage());
                 versions.put(name, adopted);
             }

@@ -20,6 +20,8 @@ final class VersionRules {
     /** Each one costs a JVM on every node. */
     private static final int MAX_LIVE_VERSIONS = 16;
 
+    static final String LIKE = ", like ";
+
     private final ControlState state;
     private final String actor;
 
@@ -46,6 +48,7 @@ final class VersionRules {
         if (known != null) {
             Refusal.unless(
                     known.stage() != Stage.RETIRED, name + " is retired, and a name is never reused; pick a new one");
+            Refusal.ifAny(Borrowed.objection(state, known));
             Refusal.unless(
                     sameCode(known.build(), build),
                     name
@@ -64,15 +67,48 @@ final class VersionRules {
         JobVersion version = deployed(state.config, patch.version());
         Build build = patched(version, patch);
         Build trial = version.trial();
+        Borrowed borrowed = borrowedAfter(version, patch);
         if (trial != null && sameCode(trial, build)) {
             build = trial;
+            if (patch.like() == null) {
+                update(version.trying(trial, borrowed));
+            }
         } else if (trial == null && sameCode(version.build(), build)) {
             build = version.build();
+            if (patch.like() == null) {
+                update(version.borrowing(borrowed));
+            }
         } else {
-            state.config = state.config.withVersion(version.trying(build));
+            state.config = state.config.withVersion(version.trying(build, borrowed));
             state.note(actor, "patch", version.name() + " to " + describe(build), null);
         }
         return reply(version.name() + " runs " + describe(build), version.name(), build);
+    }
+
+    private void update(JobVersion version) {
+        if (!version.equals(state.config.version(version.name()))) {
+            state.config = state.config.withVersion(version);
+        }
+    }
+
+    /** A patch like the version that it was to replace is a rollback by other means. One like any other is a choice of code. */
+    private @Nullable Borrowed borrowedAfter(JobVersion version, Command.Patch patch) {
+        String like = patch.like();
+        if (like == null) {
+            return version.borrowed() == null ? null : version.borrowed().without(patch);
+        }
+        Ramp ramp = state.config.ramp();
+        JobVersion model = deployed(state.config, like);
+        boolean goesBack = like.equals(state.config.base())
+                || (ramp != null
+                        && ramp.candidate().equals(version.name())
+                        && ramp.from().equals(like))
+                || (model.borrowed() != null && model.borrowed().any());
+        return goesBack ? borrowed(version, model) : null;
+    }
+
+    private @Nullable Borrowed borrowed(JobVersion version, JobVersion model) {
+        return state.timeline.routing().clusterVersion() < ClusterVersion.THIRD ? null : Borrowed.by(version, model);
     }
 
     /** Whether the version runs that code already, or is loading it. */
@@ -90,7 +126,8 @@ final class VersionRules {
             return version.build();
         }
         state.config = state.config.withVersion(
-                version.running(build, state.timeline.routing().clusterVersion()));
+                version.running(build, state.timeline.routing().clusterVersion())
+                        .borrowing(borrowed(version, deployed(state.config, like))));
         state.setUnfenced(name, true);
         noteLevels(
                 version.build(),
@@ -102,7 +139,7 @@ final class VersionRules {
                                 .newestLevelsOf(like)
                                 .map(LevelMeters::sources)
                                 .orElse(List.of())));
-        state.note(actor, "patch", name + " to " + describe(build) + ", like " + like, null);
+        state.note(actor, "patch", name + " to " + describe(build) + LIKE + like, null);
         new RampRules(state, actor).rebuilt(name);
         return build;
     }
@@ -269,7 +306,7 @@ final class VersionRules {
                 && one.settings().equals(other.settings());
     }
 
-    private static String describe(Build build) {
+    static String describe(Build build) {
         return "build " + build.id() + " (" + (build.jarSha256() == null ? "the stock job" : "jar " + build.jarSha256())
                 + (build.settings().isEmpty() ? "" : ", " + build.settings()) + ")";
     }

@@ -80,9 +80,10 @@ final class PlanDriver {
             return Optional.empty();
         }
         if (!plan.hasNextStep()) {
-            return Optional.of(new Change.Finish(revision));
+            waiting = RampRules.objectionToBorrowed(state, ramp.candidate());
+            return waiting == null ? Optional.of(new Change.Finish(revision)) : Optional.empty();
         }
-        waiting = RampRules.objectionToCaught(state.config, plan.nextStep());
+        waiting = RampRules.objectionToRise(state, plan.nextStep());
         if (waiting != null
                 || !isTimeFor(plan.doneAtS().isEmpty() ? plan.command().at() : null, LEAD_S)) {
             return Optional.empty();
@@ -99,7 +100,7 @@ final class PlanDriver {
     /** Its time matters more than its exact share, so it goes by buckets if the ledger is silent. */
     private Optional<Change> scheduled(Ramp ramp, long @Nullable [] traffic) {
         Command.RampSet next = ramp.next();
-        waiting = next == null ? null : RampRules.objectionToCaught(state.config, next);
+        waiting = next == null ? null : RampRules.objectionToRise(state, next);
         return next == null || waiting != null || !isTimeFor(next.at(), BY_HAND_LEAD_S)
                 ? Optional.empty()
                 : Optional.of(step(ramp, next, traffic == null ? new long[Partitioner.BUCKETS] : traffic, ""));

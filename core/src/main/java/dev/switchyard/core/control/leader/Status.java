@@ -79,6 +79,7 @@ public record Status(
      * @param busyUntil for a draining version, the log time at which its last window seals
      * @param levels those that its build defines
      * @param addedLevels only for the first version: those of them that it has not had ever since the cluster opened
+     * @param borrowedFrom the version whose jar or settings it runs in place of its own, so that it cannot be ramped
      */
     public record Version(
             String name,
@@ -92,7 +93,9 @@ public record Status(
             List<String> levels,
 
             @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
-            List<String> addedLevels) {}
+            List<String> addedLevels,
+
+            @Nullable String borrowedFrom) {}
 
     public enum Phase {
         /** Moved by {@code ramp set}, with no plan. */

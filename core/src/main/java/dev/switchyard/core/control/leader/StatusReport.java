@@ -215,6 +215,9 @@ public record StatusReport(
         String name = version.name();
         List<String> levels = timeline.routing().levelsOf(name);
         List<String> added = timeline.routing().levelsAddedTo(name);
+        String lender = version.borrowed() != null && version.borrowed().any()
+                ? version.borrowed().from()
+                : null;
         Ramp ramp = config.ramp();
         double moved = RampRules.percentSoFar(config);
         double percent = name.equals(config.base())
@@ -227,12 +230,13 @@ public record StatusReport(
                 || timeline.routing().epochs().isEmpty()) {
             VersionState state =
                     version.stage() == JobVersion.Stage.RETIRED ? VersionState.RETIRED : VersionState.STANDBY;
-            return new Status.Version(name, state, percent, 0, version.build(), null, levels, added);
+            return new Status.Version(name, state, percent, 0, version.build(), null, levels, added, lender);
         }
         int buckets = timeline.routing().newest().buckets(Lane.owner(name)).size();
         if (buckets == 0 && RetirementCheck.objection(timeline, name, charter.settings(), ledger) != null) {
             Instant until = Words.time(RetirementCheck.endsAtS(timeline, name, charter.settings()));
-            return new Status.Version(name, VersionState.DRAINING, percent, 0, version.build(), until, levels, added);
+            return new Status.Version(
+                    name, VersionState.DRAINING, percent, 0, version.build(), until, levels, added, lender);
         }
         return new Status.Version(
                 name,
@@ -242,7 +246,8 @@ public record StatusReport(
                 version.build(),
                 null,
                 levels,
-                added);
+                added,
+                lender);
     }
 
     private Status.Ramp ramp(Ramp ramp, @Nullable String waiting) {
