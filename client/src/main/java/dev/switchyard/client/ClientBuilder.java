@@ -15,6 +15,7 @@ import dev.switchyard.transport.Network;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcClient;
 import dev.switchyard.transport.Tls;
+import dev.switchyard.transport.detour.Detours;
 import io.netty.handler.ssl.SslContext;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -132,12 +133,17 @@ public final class ClientBuilder {
         }
         SslContext tls = https || caFile != null ? Tls.client(caFile) : null;
         Network network = new Network(NETWORK_THREADS);
-        Rpc rpc = new RpcClient(network.loops(), token, tls);
+        RpcClient probes = new RpcClient(network.loops(), token, tls);
+        Detours detours = new Detours(probes, "");
+        // A cluster that is too old for detours refuses them.
+        detours.start(network.loops().next(), () -> true);
+        Rpc rpc = detours.around(new RpcClient(network.loops(), token, tls));
         List<String> seeds = List.copyOf(addresses);
         LeaderDirectory directory = new LeaderDirectory(rpc, seeds);
         Runnable disconnect = () -> {
             directory.close();
             rpc.close();
+            probes.close();
             network.close();
         };
         try {

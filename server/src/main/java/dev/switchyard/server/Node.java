@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.protocol.Settings;
@@ -31,6 +32,7 @@ import dev.switchyard.server.control.Vitals;
 import dev.switchyard.server.http.HttpLimits;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.http.SenderLoops;
+import dev.switchyard.server.ingest.Forwarder;
 import dev.switchyard.server.ingest.Ingest;
 import dev.switchyard.server.ingest.LeaderCaller;
 import dev.switchyard.server.ingest.refused.LateBilling;
@@ -71,9 +73,12 @@ import dev.switchyard.storage.Folders;
 import dev.switchyard.transport.ConnectionLimit;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.NodeTls;
+import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcClient;
 import dev.switchyard.transport.RpcServer;
 import dev.switchyard.transport.TaskLoop;
+import dev.switchyard.transport.detour.Detours;
+import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -87,6 +92,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -132,7 +139,13 @@ public final class Node implements AutoCloseable {
         Readers readers = keep(Readers.start("reads", Math.min(4, CORES + 1)));
 
         String secret = config.charter().peerSecret();
-        RpcClient rpc = keep(new RpcClient(peerNetwork.loops(), secret, tls == null ? null : tls.mutualClient()));
+        Function<EventLoopGroup, RpcClient> dialling =
+                loops -> keep(new RpcClient(loops, secret, tls == null ? null : tls.mutualClient()));
+        RpcClient toPeers = dialling.apply(peerNetwork.loops());
+        RpcClient toLeaders = dialling.apply(senders.first());
+        Detours detours =
+                new Detours(dialling.apply(peerNetwork.loops()), config.self().peerAddress());
+        Rpc rpc = detours.around(toPeers);
         RpcServer peerPort = keep(new RpcServer(
                 peerNetwork.loops(), matches(secret), MAX_PEER_REQUEST_BYTES, tls == null ? null : tls.mutualServer()));
         LeaderCaller caller = keep(new LeaderCaller(rpc, config));
@@ -160,8 +173,12 @@ public final class Node implements AutoCloseable {
                 tls == null ? null : tls.expires());
         ControlPlane control =
                 keep(new ControlPlane(config, rpc, peerPort, caller, ledger, wall::millis, workers::reports, vitals));
-        rpc.requireVersion(control::knownVersion);
+        toPeers.requireVersion(control::knownVersion);
         peerPort.requireVersion(control::knownVersion);
+        BooleanSupplier hasDetours = () -> control.knownVersion().orElse(0) >= ClusterVersion.THIRD;
+        detours.start(peerNetwork.loops().next(), hasDetours);
+        Forwarder forwarder = new Forwarder(control::members, hasDetours);
+        forwarder.servePeers(peerPort, toPeers);
         CommitSender sender = keep(new CommitSender(ledger, failures));
         Partitions partitions = keep(new Partitions(
                 config.data().resolve("identities"),
@@ -234,7 +251,7 @@ public final class Node implements AutoCloseable {
         Ingest ingest = keep(new Ingest(
                 config,
                 senders.first(),
-                keep(new RpcClient(senders.first(), secret, tls == null ? null : tls.mutualClient())),
+                detours.around(toLeaders),
                 caller.leaders(),
                 control,
                 statuses,
@@ -264,6 +281,7 @@ public final class Node implements AutoCloseable {
         host.caughtUp().completeOnTimeout(null, MOST_CLOSED_S, TimeUnit.SECONDS).join();
         ConnectionLimit connections = Descriptors.forClients(expectedReplicas(config.charter()));
         clientPort.listen(config.bindHost(), port + 1, connections);
+        forwarder.serveClients(clientPort, peerPort, toLeaders);
         DiskRowFiles replyFiles = keep(new DiskRowFiles(config.data().resolve("replies"), null, Loop::nowMs));
         watcher.every(1000, replyFiles::sweep);
         // Release 0.5 kept its own there, and could make wrong ones just after a restore.

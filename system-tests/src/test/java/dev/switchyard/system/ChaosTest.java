@@ -10,6 +10,22 @@ import org.junit.jupiter.api.Test;
 @Tag("long")
 class ChaosTest {
     @Test
+    void workGoesOnWhileOneLinkIsCut() {
+        Cli chaos = Cli.run(
+                "chaos",
+                "--json",
+                "--nodes=3",
+                "--rate=300",
+                "--for=1s",
+                "--commands=ramps",
+                "--faults=one_way_pair_cut,client_cut");
+
+        JsonNode report = chaos.exits(0).json();
+        assertThat(report.get("broken")).isEmpty();
+        assertThat(report.get("faults")).hasSize(2);
+    }
+
+    @Test
     void everyPromiseHoldsThroughCrashesCutsAndBadDisks() {
         Cli chaos = Cli.run(
                 "chaos",

@@ -205,10 +205,14 @@ final class Link {
 
     void close() {
         closed = true;
+        disconnect("the client is closed");
+    }
+
+    void disconnect(String why) {
         if (!loop.isShuttingDown()) {
             loop.execute(() -> {
                 if (connection != null) {
-                    connection.drop("the client is closed");
+                    connection.drop(why);
                 }
             });
         }

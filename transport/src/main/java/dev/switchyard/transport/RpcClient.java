@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Calls {@link RpcServer}s, over one connection for each address. */
-public final class RpcClient implements Rpc {
+public final class RpcClient implements DirectRpc {
     private final EventLoopGroup loops;
     private final Hello hello;
     private final @Nullable SslContext tls;
@@ -69,6 +69,15 @@ public final class RpcClient implements Rpc {
             return CompletableFuture.failedFuture(
                     new RpcException(Kind.UNREACHABLE, route.address + ": " + e.getMessage()));
         }
+    }
+
+    @Override
+    public void disconnect(String address, String why) {
+        links.forEach((route, link) -> {
+            if (route.address.equals(address)) {
+                link.disconnect(why);
+            }
+        });
     }
 
     @Override

@@ -30,6 +30,7 @@ public final class Checker {
         long backfilled = new AdjustmentCheck(run, findings).check();
         long restatedRows = new RestateCheck(run, fates, findings).check();
         new RefusalCheck(run, findings).check();
+        new ProgressCheck(run, findings).check();
         checkLogTime(run, findings);
         checkRecovery(run, owners.keySet(), findings);
         Report.Checked checked = new Report.Checked(

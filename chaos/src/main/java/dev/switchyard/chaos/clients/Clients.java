@@ -60,6 +60,7 @@ public final class Clients implements AutoCloseable {
     /** Two sinks follow the feed, each through any node, so that their pages can be compared. */
     private final List<AtomicLong> feedPositions = List.of(new AtomicLong(), new AtomicLong());
 
+    private volatile boolean operatorRests;
     private volatile boolean finishing;
     private volatile boolean closed;
 
@@ -157,7 +158,7 @@ public final class Clients implements AutoCloseable {
     }
 
     private void operate(Commands commands) {
-        if (finishing) {
+        if (finishing || operatorRests) {
             operator.finish();
         } else if (commands != Commands.NONE) {
             operator.act();
@@ -184,6 +185,23 @@ public final class Clients implements AutoCloseable {
         operator.sabotage();
         Thread.sleep(duration.toMillis());
         operator.finish();
+    }
+
+    /** Has the operator mend every job and then do nothing. Returns whether windows turned final again in that time. */
+    public boolean restOperator(Duration patience) throws InterruptedException {
+        operatorRests = true;
+        operator.finish();
+        // A job that was broken a moment ago may not have met its poison yet.
+        long untilS = history.nowS() + run.settings().smallestS();
+        return insist(
+                untilS + patience.toSeconds(),
+                reader -> oldestPendingS.get() > untilS
+                        && history.nowS() - oldestPendingS.get()
+                                <= run.settings().smallestS() + run.settings().graceS());
+    }
+
+    public void wakeOperator() {
+        operatorRests = false;
     }
 
     /**

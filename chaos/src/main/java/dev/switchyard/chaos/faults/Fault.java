@@ -15,6 +15,9 @@ public enum Fault {
     ONE_WAY_CUT,
     /** One pair of nodes, which both still reach the rest. */
     PAIR_CUT,
+    ONE_WAY_PAIR_CUT,
+    /** The Java client from one node, which its peers still reach. */
+    CLIENT_CUT,
     EMPTY_DISK,
     OLD_DISK,
     /** Only two replicas hold the newest events. One of them comes back old while the other is away. */

@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -33,11 +34,16 @@ public final class Nemesis {
     private static final Duration STALL = Duration.ofSeconds(12);
     private static final long LONG_FREEZE_MS = 70_000;
     private static final long VOTED_OUT_MS = 15_000;
+    private static final long BORNE_MS = 14_000;
     private static final long MAX_AIM_MS = 10_000;
     private static final long POLL_MS = 250;
 
     private interface Action {
         void run() throws IOException, InterruptedException;
+    }
+
+    private interface Lasting {
+        void run(Action meanwhile) throws IOException, InterruptedException;
     }
 
     private final Machines machines;
@@ -152,7 +158,13 @@ public final class Nemesis {
                     boolean outgoing = random.nextBoolean();
                     cut(node, others, outgoing, !outgoing, this::hold);
                 };
-            case PAIR_CUT -> () -> cut(node, List.of(other), true, true, this::hold);
+            case PAIR_CUT -> () -> cutOneLink(node, other, true, true);
+            case ONE_WAY_PAIR_CUT ->
+                () -> {
+                    boolean outgoing = random.nextBoolean();
+                    cutOneLink(node, other, outgoing, !outgoing);
+                };
+            case CLIENT_CUT -> () -> cutOneLink(node, Wires.CLIENTS, true, true);
             case EMPTY_DISK -> () -> restart(node, () -> disks.wipe(node));
             case OLD_DISK ->
                 () -> {
@@ -230,6 +242,29 @@ public final class Nemesis {
         }
         meanwhile.run();
         wires.heal();
+    }
+
+    private void cutOneLink(String node, String peer, boolean outgoing, boolean incoming)
+            throws IOException, InterruptedException {
+        String link = node + (incoming ? " <" : " ") + (outgoing ? "-> " : "- ") + peer;
+        bear("the link " + link + " was cut", meanwhile -> cut(node, List.of(peer), outgoing, incoming, meanwhile));
+    }
+
+    /** Inflicts a fault that must not stop the cluster, while nothing else could. The operator goes on afterwards. */
+    private void bear(String what, Lasting fault) throws IOException, InterruptedException {
+        AtomicInteger version = new AtomicInteger();
+        await(status -> version.updateAndGet(old -> status.clusterVersion()) > 0);
+        boolean calm = clients.restOperator(RECOVERY_LIMIT);
+        long beginUs = history.nowUs();
+        fault.run(() -> {
+            Thread.sleep(BORNE_MS);
+            if (!calm) {
+                history.add(new Entry.Surprise(history.since(beginUs), 0, "windows did not turn final before " + what));
+            } else if (version.get() >= ClusterVersion.THIRD) {
+                history.add(new Entry.Bearable(history.since(beginUs), what));
+            }
+        });
+        clients.wakeOperator();
     }
 
     /** Makes sure that there is a copy of the node's disk, and that the cluster has moved on since. */

@@ -13,11 +13,15 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
 /**
- * The network between the nodes of one machine. Each node dials its peers at a loopback address of its own, where this
+ * The network between the nodes of one machine. Each node, and this process as their client, dials at a loopback address of its own, where this
  * listens, so it knows both ends of every connection. A cut holds bytes back as a dead link does, and they arrive when it
  * heals.
  */
 public final class Wires implements AutoCloseable {
+    /** Stands for the Java clients of this process, where a node's name would. */
+    static final String CLIENTS = "(clients)";
+
+    private static final String DIAL_HOST = "switchyard.dialHost";
     private static final int BUFFER_BYTES = 1 << 16;
     private static final long POLL_MS = 20;
 
@@ -30,19 +34,24 @@ public final class Wires implements AutoCloseable {
 
     public Wires(List<Member> members) throws IOException {
         this.members = members;
-        for (Member from : members) {
-            for (Member to : members) {
-                int port = to.port() + Member.PORTS - 1;
-                ServerSocket listener = new ServerSocket(port, 0, InetAddress.getByName(dialHost(from.name())));
-                listeners.add(listener);
-                threads.execute(() -> accept(listener, from, to));
+        for (Member to : members) {
+            for (Member from : members) {
+                listen(from.name(), to, to.port() + Member.PORTS - 1);
             }
+            listen(CLIENTS, to, to.port() + 1);
         }
+        System.setProperty(DIAL_HOST, dialHost(CLIENTS));
+    }
+
+    private void listen(String from, Member to, int port) throws IOException {
+        ServerSocket listener = new ServerSocket(port, 0, InetAddress.getByName(dialHost(from)));
+        listeners.add(listener);
+        threads.execute(() -> accept(listener, from, to));
     }
 
     /** The JVM option that sends a node's calls this way. */
     public String optionFor(String node) {
-        return "-Dswitchyard.dialHost=" + dialHost(node);
+        return "-D" + DIAL_HOST + "=" + dialHost(node);
     }
 
     void cut(String from, String to) {
@@ -56,10 +65,10 @@ public final class Wires implements AutoCloseable {
     }
 
     private String dialHost(String node) {
-        return "127.0.1." + (members.stream().map(Member::name).toList().indexOf(node) + 1);
+        return "127.0.1." + (members.stream().map(Member::name).toList().indexOf(node) + 2);
     }
 
-    private void accept(ServerSocket listener, Member from, Member to) {
+    private void accept(ServerSocket listener, String from, Member to) {
         while (!listener.isClosed()) {
             try {
                 Socket caller = listener.accept();
@@ -70,11 +79,11 @@ public final class Wires implements AutoCloseable {
         }
     }
 
-    private void relay(Socket caller, Member from, Member to) {
+    private void relay(Socket caller, String from, Member to) {
         try (caller;
                 Socket callee = new Socket(InetAddress.getByName(to.host()), caller.getLocalPort())) {
-            threads.execute(() -> pump(callee, caller, new Direction(to.name(), from.name())));
-            pump(caller, callee, new Direction(from.name(), to.name()));
+            threads.execute(() -> pump(callee, caller, new Direction(to.name(), from)));
+            pump(caller, callee, new Direction(from, to.name()));
         } catch (IOException e) {
             // The callee is down, and the caller sees its connection close.
         }
@@ -99,6 +108,7 @@ public final class Wires implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        System.clearProperty(DIAL_HOST);
         for (ServerSocket listener : listeners) {
             listener.close();
         }

@@ -36,10 +36,11 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(Entry.Restate.class),
     @JsonSubTypes.Type(Entry.Surprise.class),
     @JsonSubTypes.Type(Entry.Fault.class),
+    @JsonSubTypes.Type(Entry.Bearable.class),
     @JsonSubTypes.Type(Entry.End.class)
 })
 public sealed interface Entry {
-    int FORMAT = 5;
+    int FORMAT = 6;
 
     int FIRST_FORMAT_WITH_FEED = 2;
 
@@ -174,6 +175,9 @@ public sealed interface Entry {
     record Surprise(Span span, int node, String message) implements Entry {}
 
     record Fault(Span span, String what) implements Entry {}
+
+    /** A fault through which work must go on. No other fault and no broken job held anything up meanwhile. */
+    record Bearable(Span span, String what) implements Entry {}
 
     /** The last line: every fault was over, and the cluster has had its time to seal these windows. */
     record End(long fromS, long toS) implements Entry {}

@@ -59,6 +59,14 @@ class CheckerTest {
     }
 
     @Test
+    void aFaultThatStopsANodesWorkIsNoBearableOne() {
+        Span dead = first(Entry.Fault.class, fault -> fault.what().startsWith("kill"))
+                .span();
+        record.add(new Entry.Bearable(new Span(dead.beginUs() - 2_000_000, dead.endUs() + 2_000_000), "it was dead"));
+        assertBroken(Promise.PROGRESS);
+    }
+
+    @Test
     void aLostEventIsCaught() {
         Attempt real = accepted().attempts().get(0);
         Entry.Identity identity = real.event().identity();
