@@ -55,9 +55,18 @@ public final class AckTiming {
     public long elsewhereUs() {
         long us = 0;
         for (Phase phase : Phase.ALL) {
-            us += phase.isOwn() || phase == Phase.SLOWEST ? 0 : us(phase);
+            us += phase.isElsewhere() ? us(phase) : 0;
         }
         return us;
+    }
+
+    /** Of the phases on other nodes, the one that took longest. */
+    public Phase longestElsewhere() {
+        Phase longest = Phase.NETWORK;
+        for (Phase phase : Phase.ALL) {
+            longest = phase.isElsewhere() && us(phase) > us(longest) ? phase : longest;
+        }
+        return longest;
     }
 
     /** In milliseconds, as the standard has it. It leaves out phases that round to nothing, except the queue. */

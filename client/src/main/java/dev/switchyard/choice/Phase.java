@@ -36,9 +36,9 @@ public enum Phase {
         this.own = own;
     }
 
-    /** Whether the time is spent on the node that took the request, so that another node might have been quicker. */
-    public boolean isOwn() {
-        return own;
+    /** Whether the request would have spent this time whichever node had taken it. */
+    boolean isElsewhere() {
+        return !own && this != SLOWEST;
     }
 
     /** Its place in {@link #ALL}. */

@@ -87,6 +87,8 @@ public final class Load implements AutoCloseable {
                         endpoints,
                         population,
                         router,
+                        plan.choosing,
+                        plan.isNear,
                         plan.connections(),
                         plan.gzippedShare,
                         Math.max(1, plan.threads()),

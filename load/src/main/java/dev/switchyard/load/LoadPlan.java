@@ -2,10 +2,12 @@ package dev.switchyard.load;
 
 import dev.switchyard.load.generate.Pacer;
 import dev.switchyard.load.generate.Shape;
+import dev.switchyard.load.send.Choosing;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntPredicate;
 
 /** How a load is sent and checked. By default: the standard shape, flat out, through the Java client. */
 public final class LoadPlan {
@@ -16,6 +18,8 @@ public final class LoadPlan {
     final Map<String, BigDecimal> scales = new ConcurrentHashMap<>();
     Via via = Via.CLIENT;
     boolean routed;
+    Choosing choosing = Choosing.OFF;
+    IntPredicate isNear = node -> true;
     double eventsPerS;
     Pacer.Steps steps = Pacer.Steps.NONE;
     double burst = 1;
@@ -44,6 +48,18 @@ public final class LoadPlan {
     /** Whether each HTTP request has only tenants that share their logs, and goes to one of those logs' leaders. */
     public LoadPlan routed(boolean byTenant) {
         routed = byTenant;
+        return this;
+    }
+
+    /**
+     * Whether requests over HTTP that are not routed by tenant go to the quicker of two nodes, and slow ones to a second.
+     * Off by default, so that benchmarks of one machine send every node the same: see {@code journal/senders-choose.md}.
+     *
+     * @param near which of the URLs are in the sender's zone
+     */
+    public LoadPlan choose(Choosing when, IntPredicate near) {
+        choosing = when;
+        isNear = near;
         return this;
     }
 

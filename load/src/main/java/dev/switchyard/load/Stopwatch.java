@@ -1,5 +1,7 @@
 package dev.switchyard.load;
 
+import dev.switchyard.choice.AckTiming;
+import dev.switchyard.load.generate.Batch;
 import java.util.function.Consumer;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,7 @@ public final class Stopwatch {
     private final Histogram tenantReadUs = new Histogram(3);
     private final Histogram fullReadUs = new Histogram(3);
     private final Consumer<Stopwatch> onStop;
+    private @Nullable PhaseTally phases;
     private long lastAckNs = startNs;
     private long longestGapNs;
     private long events;
@@ -37,10 +40,22 @@ public final class Stopwatch {
                 latency(fullReadUs));
     }
 
-    synchronized void acked(int size, int accepted, long dueNs, long sentNs) {
+    /** Null unless some request over HTTP was answered. */
+    public synchronized @Nullable Phases phases() {
+        return phases == null ? null : phases.phases();
+    }
+
+    synchronized void acked(Batch batch, int accepted, long dueNs) {
         long nowNs = System.nanoTime();
-        ackUs.recordValueWithCount((nowNs - dueNs) / 1000, size);
-        sendDelayUs.recordValueWithCount(Math.max(0, sentNs - dueNs) / 1000, size);
+        AckTiming timing = batch.timing;
+        long tookUs = ((timing == null ? nowNs : batch.ackedNs) - dueNs) / 1000;
+        long delayUs = Math.max(0, batch.sentNs - dueNs) / 1000;
+        ackUs.recordValueWithCount(tookUs, batch.size);
+        sendDelayUs.recordValueWithCount(delayUs, batch.size);
+        if (timing != null) {
+            phases = phases == null ? new PhaseTally() : phases;
+            phases.add(timing, delayUs, tookUs, batch.hedged);
+        }
         longestGapNs = Math.max(longestGapNs, nowNs - lastAckNs);
         lastAckNs = nowNs;
         events += accepted;

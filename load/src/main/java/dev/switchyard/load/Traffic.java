@@ -55,7 +55,7 @@ final class Traffic {
         try {
             sender.send(batch, () -> {
                 int accepted = accepted(batch);
-                stopwatches.forEach(stopwatch -> stopwatch.acked(batch.size, accepted, dueNs, batch.sentNs));
+                stopwatches.forEach(stopwatch -> stopwatch.acked(batch, accepted, dueNs));
                 unverified.add(() -> {
                     verifier.answered(ticket, batch);
                     done.run();

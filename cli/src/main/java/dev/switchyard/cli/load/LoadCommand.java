@@ -5,17 +5,26 @@ import dev.switchyard.cli.Connection;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
+import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.load.Figures;
+import dev.switchyard.load.Fleet;
 import dev.switchyard.load.Load;
 import dev.switchyard.load.LoadPlan;
 import dev.switchyard.load.LoadReport;
+import dev.switchyard.load.Phases;
 import dev.switchyard.load.Stopwatch;
 import dev.switchyard.load.generate.Pacer;
 import dev.switchyard.load.generate.Shape;
+import dev.switchyard.load.send.Choosing;
 import dev.switchyard.protocol.Settings;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -28,11 +37,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -85,6 +97,31 @@ public final class LoadCommand implements Subcommand {
     @Option(names = "--every", paramLabel = "TIME", description = "How often to print progress. Default: 10s.")
     private Duration every = Duration.ofSeconds(10);
 
+    @Option(
+            names = "--spans",
+            paramLabel = "FILE",
+            description = "Also write each line of progress there, in full, as JSON.")
+    private @Nullable Path spansFile;
+
+    @Option(
+            names = "--ack-bound",
+            paramLabel = "TIME",
+            description = "Count the spans whose ack p99 is over this. Default: 250ms.")
+    private Duration ackBound = Duration.ofMillis(250);
+
+    @Option(
+            names = "--choose",
+            paramLabel = "on|off|alternate",
+            description =
+                    "Over HTTP, take the quicker of two nodes, and send up to 5%% of requests to a second. With alternate, only in odd minutes. Default: on.")
+    private Choosing choosing = Choosing.ON;
+
+    @Option(
+            names = "--zone",
+            paramLabel = "ZONE",
+            description = "Choose nodes of this zone, unless they are clearly slower.")
+    private @Nullable String zone;
+
     @Mixin
     private LoadOptions options = new LoadOptions(NamedLoad.BARE);
 
@@ -93,26 +130,53 @@ public final class LoadCommand implements Subcommand {
 
     private int nodes;
 
-    private record Result(boolean exact, String prefix, Figures figures, LoadReport check, Map<String, Object> load) {}
+    private record Result(
+            boolean exact,
+            String prefix,
+            Figures figures,
+            TimeSpent timeSpent,
+            LoadReport check,
+            Map<String, Object> load) {}
 
     @Override
-    public Integer call() throws InterruptedException {
+    public Integer call() throws InterruptedException, IOException, ExecutionException {
         String name = Objects.requireNonNullElse(
                 prefix, "t" + Long.toString(ThreadLocalRandom.current().nextLong(2_176_782_336L), 36));
-        LoadPlan plan = options.plan(shape -> plan(shape.prefix(name)));
-        ScheduledExecutorService timer = Executors.newScheduledThreadPool(2);
-        try (Load load = Load.start(cluster.endpoint(), plan)) {
+        Fleet fleet = new Fleet(cluster.endpoint());
+        LoadPlan plan = options.plan(
+                shape -> plan(shape.prefix(name)).choose(choosing, zone == null ? node -> true : fleet.inZone(zone)));
+        ScheduledExecutorService timer = Executors.newScheduledThreadPool(3);
+        try (PrintWriter lines = new PrintWriter(
+                        spansFile == null ? Writer.nullWriter() : Files.newBufferedWriter(spansFile), true);
+                Load load = Load.start(cluster.endpoint(), plan)) {
             Stopwatch whole = load.startStopwatch();
-            showProgress(timer, load);
+            Duration warming = stepTime.multipliedBy(steps.size());
+            long warmAtNs = System.nanoTime() + (warming.compareTo(duration) < 0 ? warming.toNanos() : 0);
+            long endAtNs = System.nanoTime() + duration.toNanos();
+            Spans spans = new Spans();
+            showProgress(timer, load, span -> {
+                lines.println(Text.json(span));
+                long middleNs = System.nanoTime() - every.toNanos() / 2;
+                if (middleNs - warmAtNs > 0 && middleNs - endAtNs < 0) {
+                    spans.add(span.figures());
+                }
+            });
             followDeploys(timer, plan);
-            Thread.sleep(duration.toMillis());
+            TimeUnit.NANOSECONDS.sleep(warmAtNs - System.nanoTime());
+            Stopwatch warm = load.startStopwatch();
+            Future<Fleet.Reading> first = timer.submit(fleet::read);
+            TimeUnit.NANOSECONDS.sleep(endAtNs - System.nanoTime());
             Figures figures = whole.stop();
+            Phases phases = warm.phases();
+            load.stopSending();
+            Map<String, Map<String, Double>> machines = fleet.read().sharesSince(first.get());
             LoadReport report = finish(load);
+            TimeSpent spent = new TimeSpent(spans.summary(ackBound.toMillis()), phases, machines);
             out.result(
-                    new Result(report.exact(), name, figures, report, options.describe(plan)),
+                    new Result(report.exact(), name, figures, spent, report, options.describe(plan)),
                     Summaries.number(figures.eventsPerS()) + " events/s for " + figures.seconds()
                             + " s; the longest gap in acks was " + figures.ackGapMs() + " ms.\n"
-                            + Summaries.latencies(figures) + "\n" + Summaries.verdict(report));
+                            + Summaries.latencies(figures) + "\n" + spent.text() + Summaries.verdict(report));
             return report.exact() ? 0 : Failure.REFUSED;
         } finally {
             timer.shutdownNow();
@@ -163,14 +227,18 @@ public final class LoadCommand implements Subcommand {
         ScheduledFuture<?> unused = timer.scheduleWithFixedDelay(look, gapS, gapS, TimeUnit.SECONDS);
     }
 
-    private void showProgress(ScheduledExecutorService timer, Load load) {
+    private void showProgress(ScheduledExecutorService timer, Load load, Consumer<Spans.Span> spans) {
         Deque<Stopwatch> laps = new ArrayDeque<>(List.of(load.startStopwatch()));
         Set<String> shown = new HashSet<>(Set.of(LoadReport.NOTHING_ACCEPTED));
         Runnable show = () -> {
             laps.add(load.startStopwatch());
             LoadReport report = load.report();
-            out.note(Instant.now().truncatedTo(ChronoUnit.SECONDS)
-                    + Summaries.progress(laps.remove().stop(), report));
+            Stopwatch lap = laps.remove();
+            Figures figures = lap.stop();
+            Instant now = Instant.now();
+            out.note(now.truncatedTo(ChronoUnit.SECONDS) + Summaries.progress(figures, report));
+            spans.accept(new Spans.Span(
+                    now, choosing.isOn(now.toEpochMilli() - every.toMillis() / 2), figures, lap.phases()));
             report.problems().stream().filter(shown::add).forEach(out::note);
         };
         timer.scheduleAtFixedRate(show, every.toMillis(), every.toMillis(), TimeUnit.MILLISECONDS);

@@ -1,6 +1,8 @@
 package dev.switchyard.load.generate;
 
+import dev.switchyard.choice.AckTiming;
 import dev.switchyard.protocol.Verdict;
+import org.jspecify.annotations.Nullable;
 
 /** Events that are sent together and what became of them, a column for each field. One thread uses it at a time. */
 public final class Batch {
@@ -21,6 +23,12 @@ public final class Batch {
     public int size;
     /** The {@link System#nanoTime} at which it first left the generator. */
     public long sentNs;
+    /** When its sender had all verdicts. */
+    public long ackedNs;
+    /** What the reply said of its time, if it came over HTTP. */
+    public @Nullable AckTiming timing;
+    /** Whether it was also sent to a second node. */
+    public boolean hedged;
 
     public Batch(int capacity) {
         series = new int[capacity];
@@ -47,6 +55,18 @@ public final class Batch {
     public boolean counts(int event) {
         Verdict verdict = verdict(event);
         return !resent[event] && (verdict == Verdict.ACCEPTED || (verdict == Verdict.DUPLICATE && inDoubt[event]));
+    }
+
+    /** The same events, with no verdicts. Any thread may ask while the batch is under way. */
+    public Batch unanswered() {
+        Batch copy = new Batch(size);
+        copy.size = size;
+        for (int event = 0; event < size; event++) {
+            copy.copy(event, this, event);
+            copy.resent[event] = resent[event];
+            copy.answer(event, Verdict.UNKNOWN, 0);
+        }
+        return copy;
     }
 
     void copy(int event, Batch from, int fromEvent) {

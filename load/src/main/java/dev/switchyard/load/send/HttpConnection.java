@@ -2,6 +2,8 @@ package dev.switchyard.load.send;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.switchyard.choice.AckTiming;
+import dev.switchyard.choice.NodeChoice;
 import dev.switchyard.load.generate.Batch;
 import dev.switchyard.protocol.Verdict;
 import io.netty.buffer.ByteBuf;
@@ -33,7 +35,9 @@ final class HttpConnection {
     /** Where it sends, unless that node is silent. */
     private volatile int home;
 
+    private final int turn;
     private int node;
+    private NodeChoice.@Nullable Attempt asked;
     private @Nullable ChannelFuture connection;
     private @Nullable Delivery delivery;
     /** Set while an attempt awaits its reply. */
@@ -42,6 +46,7 @@ final class HttpConnection {
     record Shared(
             HttpDialer dialer,
             SilentNodes silence,
+            NodeChoice choice,
             Function<Batch, ByteBuf> bodies,
             Consumer<HttpConnection> onIdle,
             Consumer<String> problems) {}
@@ -51,7 +56,8 @@ final class HttpConnection {
     HttpConnection(Shared shared, EventLoop loop, int number) {
         this.shared = shared;
         this.loop = loop;
-        home = number % shared.dialer().nodes();
+        turn = number % shared.dialer().nodes();
+        home = turn;
         node = home;
     }
 
@@ -62,6 +68,16 @@ final class HttpConnection {
     /** Call it only while it is idle. */
     void moveTo(int newHome) {
         home = newHome;
+    }
+
+    /** Has it share in an even spread over the nodes again. Call it only while it is idle. */
+    void moveBack() {
+        home = turn;
+    }
+
+    /** Runs the task on its loop. */
+    Future<?> after(long delayNs, Runnable task) {
+        return loop.schedule(task, delayNs, TimeUnit.NANOSECONDS);
     }
 
     void post(Batch batch, ByteBuf body, Runnable done) {
@@ -99,6 +115,7 @@ final class HttpConnection {
             node = answering;
         }
         shared.silence().asked(node);
+        asked = shared.choice().begin(node, System.nanoTime());
         FullHttpRequest request = shared.dialer().request(node, HttpMethod.POST, "/v1/events", body);
         String type = batch.size == 1 ? "application/cloudevents+json" : "application/cloudevents-batch+json";
         request.headers().set(HttpHeaderNames.CONTENT_TYPE, type);
@@ -122,6 +139,11 @@ final class HttpConnection {
         shared.silence().heard(node);
         int status = reply.status().code();
         boolean hasResults = RESULTS.get().read(reply.content(), batch);
+        batch.timing = AckTiming.parse(String.join(",", reply.headers().getAll(AckTiming.HEADER)));
+        if (asked != null && status != 429 && status < 500) {
+            shared.choice().answered(asked, batch.timing, System.nanoTime());
+            asked = null;
+        }
         endAttempt();
         if (!hasResults && status != 429 && status < 500) {
             shared.problems()
@@ -171,6 +193,10 @@ final class HttpConnection {
 
     /** Returns whether one was under way. */
     private boolean endAttempt() {
+        if (asked != null) {
+            shared.choice().failed(asked, System.nanoTime());
+            asked = null;
+        }
         Future<?> old = timeout;
         timeout = null;
         if (old != null) {
@@ -204,6 +230,7 @@ final class HttpConnection {
         Delivery finished = delivery;
         delivery = null;
         if (finished != null) {
+            finished.batch().ackedNs = System.nanoTime();
             finished.done().run();
             shared.onIdle().accept(this);
         }

@@ -15,6 +15,7 @@ final class AckPhases {
 
     private final Kind quick;
     private final Kind slow;
+    private final WaitedFor waitedFor;
 
     AckPhases(PrometheusRegistry registry) {
         Counter requests = Counter.builder()
@@ -29,6 +30,7 @@ final class AckPhases {
                 .labelNames("speed", "phase")
                 .withoutExemplars()
                 .register(registry);
+        waitedFor = new WaitedFor(registry);
         quick = kind("quick", requests, seconds);
         slow = kind("slow", requests, seconds);
     }
@@ -42,7 +44,11 @@ final class AckPhases {
     }
 
     void observe(AckTiming timing) {
-        Kind kind = timing.totalUs() > SLOW_US ? slow : quick;
+        boolean isSlow = timing.totalUs() > SLOW_US;
+        if (isSlow) {
+            waitedFor.observe(timing);
+        }
+        Kind kind = isSlow ? slow : quick;
         kind.requests.inc();
         for (Phase phase : Phase.ALL) {
             if (timing.us(phase) > 0) {

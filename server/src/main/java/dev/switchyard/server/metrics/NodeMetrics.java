@@ -65,6 +65,7 @@ public final class NodeMetrics {
         Stream.of(Verdicts.Outcome.values())
                 .filter(outcome -> outcome != Verdicts.Outcome.JUDGED)
                 .forEach(outcome -> unjudged.initLabelValues(label(outcome)));
+        MachineMetrics.register(registry);
         ProcessMetrics.builder().register(registry);
         JvmMemoryMetrics.builder().register(registry);
         JvmGarbageCollectorMetrics.builder().register(registry);

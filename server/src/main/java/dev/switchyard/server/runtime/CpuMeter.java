@@ -25,12 +25,15 @@ public final class CpuMeter implements Supplier<CpuMeter.Reading> {
 
     private static final int IDLE = 3;
     private static final int IO_WAIT = 4;
+    private static final int STOLEN = 7;
     private static final int COLUMNS = 8;
 
     /** Shares of the time since the last reading. {@code urgent} leaves out threads that give way, such as compilers. */
     public record Reading(double busy, double urgent) {
         static final Reading NONE = new Reading(1, 0);
     }
+
+    record Ticks(long busy, long diskWait, long stolen, long idle) {}
 
     private final Path proc;
     private final int usableCores;
@@ -60,6 +63,14 @@ public final class CpuMeter implements Supplier<CpuMeter.Reading> {
         } catch (IOException | UncheckedIOException | NumberFormatException notLinux) {
             return ofQuota();
         }
+    }
+
+    /** Of the cores that this process is allowed. */
+    Ticks sinceBoot() throws IOException {
+        cores = cores.isEmpty() ? allowedCores() : cores;
+        long[] all = ticks();
+        long busy = Arrays.stream(all).sum() - all[IO_WAIT] - all[STOLEN] - all[IDLE];
+        return new Ticks(busy, all[IO_WAIT], all[STOLEN], all[IDLE]);
     }
 
     private Reading ofQuota() {
