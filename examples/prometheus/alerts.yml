@@ -106,6 +106,13 @@ groups:
         annotations:
           summary: "{{ $value }} replicas of a dead or draining node fit on no other node."
           action: "Add a node, free disk or shorten the log's retention. switchyard status gives the size."
+      - alert: SwitchyardSlowAcks
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(switchyard_ack_seconds_bucket[2m]))) > 0.25
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "One request in a hundred waits over {{ $value | humanizeDuration }} for its ack."
+          action: "The dashboard examples/grafana/acks.json names the node that they wait for, and shows its CPU, disk and link."
       - alert: SwitchyardOverloaded
         expr: sum by (job) (rate(switchyard_unjudged_batches_total{outcome="overloaded"}[5m])) > 0 or sum by (job) (rate(switchyard_http_requests_total{route="/v1/events", status="429"}[5m])) > 0
         for: 5m

@@ -33,6 +33,7 @@ final class MonitoringRoutes {
         this.node = node;
         this.renderers = renderers;
         catchingUp = new CatchingUp(node.name(), node.control()::status);
+        node.metrics().name(node.name());
         node.link().onChange(this::noteTick);
         noteTick();
     }

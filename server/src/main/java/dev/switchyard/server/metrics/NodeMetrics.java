@@ -12,6 +12,7 @@ import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;
+import io.prometheus.metrics.core.metrics.Info;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
@@ -83,6 +84,16 @@ public final class NodeMetrics {
                 .help(help)
                 .callback(sink -> sink.call(value.getAsDouble()))
                 .register(registry);
+    }
+
+    /** Lets a query join this node's own series with those that name nodes. */
+    public void name(String node) {
+        Info.builder()
+                .name("switchyard_self_info")
+                .help("This node's name.")
+                .labelNames("node")
+                .register(registry)
+                .setLabelValues(node);
     }
 
     public void watch(MemoryBudget budget) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.protocol.Waits;
 import dev.switchyard.routing.Answers;
 import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.routing.Run;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +65,19 @@ class SubmissionsTest {
         assertThat(isUsedAgain(judged, CompletableFuture.completedFuture(VERDICTS)))
                 .isFalse();
         assertThat(isUsedAgain(judged, new CompletableFuture<>())).isFalse();
+    }
+
+    @Test
+    void waitsAreToldOnlyOnceTheClustersVersionAllowsIt() {
+        AtomicBoolean allowed = new AtomicBoolean();
+        submissions.tellingWaitsWhile(allowed::get);
+        runs.forEach(run -> run.complete(VERDICTS.with(Waits.NONE)));
+        assertThat(Answers.decode(submit().join()).verdicts())
+                .allMatch(run -> run.orElseThrow().waits() == null);
+
+        allowed.set(true);
+        assertThat(Answers.decode(submit().join()).verdicts())
+                .allMatch(run -> Waits.NONE.equals(run.orElseThrow().waits()));
     }
 
     private boolean isUsedAgain(Verdicts first, CompletableFuture<Verdicts> second) {
