@@ -95,7 +95,7 @@ public final class NodeChoice {
 
     /** A node is not blamed for its wait for the logs, which any other would have had too. */
     public synchronized void answered(Attempt attempt, AckTiming timing, long nowNs) {
-        long tookNs = nowNs - attempt.sentNs;
+        double tookNs = (double) (nowNs - attempt.sentNs);
         double ownNs = Math.max(1e3, tookNs - 1e3 * timing.elsewhereUs());
         medianOwnNs = towards(medianOwnNs, 0.5, ownNs);
         slowNs = towards(slowNs, 1 - 1.0 / REQUESTS_PER_HEDGE, tookNs);

@@ -23,7 +23,7 @@ final class PhaseTally {
     private long hedges;
 
     void add(AckTiming timing, long generatorUs, long tookUs, boolean hedged) {
-        int kind = (int) Math.min(counts.length - 1, CLASSES_PER_DOUBLING * Math.log1p(tookUs) / Math.log(2));
+        int kind = (int) Math.min(counts.length - 1, CLASSES_PER_DOUBLING * Math.log1p((double) tookUs) / Math.log(2));
         requests++;
         hedges += hedged ? 1 : 0;
         counts[kind]++;
@@ -43,7 +43,7 @@ final class PhaseTally {
     /** Of the requests between two quantiles. A class that lies across one counts in part. */
     private Map<String, Double> meanMs(double from, double to) {
         double[] us = new double[OUTSIDE + 1];
-        long before = 0;
+        double before = 0;
         for (int kind = 0; kind < counts.length; before += counts[kind++]) {
             double within = Math.min(to * requests, before + counts[kind]) - Math.max(from * requests, before);
             for (int column = 0; within > 0 && column < us.length; column++) {

@@ -142,9 +142,9 @@ public final class LoadCommand implements Subcommand {
     public Integer call() throws InterruptedException, IOException, ExecutionException {
         String name = Objects.requireNonNullElse(
                 prefix, "t" + Long.toString(ThreadLocalRandom.current().nextLong(2_176_782_336L), 36));
+        LoadPlan plan = options.plan(shape -> plan(shape.prefix(name))
+                .choose(choosing, zone == null ? node -> true : new Fleet(cluster.endpoint()).inZone(zone)));
         Fleet fleet = new Fleet(cluster.endpoint());
-        LoadPlan plan = options.plan(
-                shape -> plan(shape.prefix(name)).choose(choosing, zone == null ? node -> true : fleet.inZone(zone)));
         ScheduledExecutorService timer = Executors.newScheduledThreadPool(3);
         try (PrintWriter lines = new PrintWriter(
                         spansFile == null ? Writer.nullWriter() : Files.newBufferedWriter(spansFile), true);
