@@ -33,6 +33,7 @@ class LayersTest {
             "ledger",
             "feed",
             "archive",
+            "restore",
             "listing",
             "restate");
 

@@ -10,8 +10,12 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Which of a cluster's windows came from a backup, and which may have lost events with an earlier cluster. */
+/** Which of a cluster's windows came from an earlier one, and which may have lost events with it. Here each cluster is an era. */
 record Inheritance(History history, Settings settings) {
+    Inheritance {
+        history = history.byCluster();
+    }
+
     SealedWindows windows() {
         return new SealedWindows(history, settings);
     }

@@ -167,7 +167,7 @@ final class PostgresSink {
         }
         // On connecting again, it must not undo the choice of a sink that started later, nor prune by one that it had
         // replaced.
-        Schema schema = new Schema(sql, cluster.clusterId(), cluster.history(), started ? null : chosen);
+        Schema schema = new Schema(sql, cluster.clusterId(), cluster.history().byCluster(), started ? null : chosen);
         if (chosen != null && !chosen.equals(schema.selection())) {
             throw Failure.refused(
                     "schema " + sql.quotedSchema() + " no longer has this sink's --window: another sink has"

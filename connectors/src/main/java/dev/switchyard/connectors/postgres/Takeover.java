@@ -66,10 +66,12 @@ final class Takeover {
     private final BackupRecord.Start cluster;
     private final Inheritance inheritance;
     private final int sharedEras;
+    private final List<Long> restatementsByEra;
     private long checkedPosition;
 
     Takeover(ClusterApi api, Sql sql, BackupRecord.Start cluster, int sharedEras) {
         this.sharedEras = sharedEras;
+        restatementsByEra = cluster.history().restatementsOfFirst(sharedEras);
         this.api = api;
         this.sql = sql;
         this.cluster = cluster;
@@ -180,7 +182,12 @@ final class Takeover {
     }
 
     private long sharedRestatements() {
-        return new Restatements(cluster.history().eras()).ofFirst(sharedEras).count();
+        return restatementsByEra.stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** The newest shared one, as the last shared cluster numbered it. */
+    private long lastSharedRestatement() {
+        return restatementsByEra.isEmpty() ? 0 : restatementsByEra.get(restatementsByEra.size() - 1);
     }
 
     /** Those of an earlier takeover stay until its levels are compared. */
@@ -188,10 +195,7 @@ final class Takeover {
         sql.update(
                 "DELETE FROM restatements WHERE lost AND NOT EXISTS (SELECT FROM level_feed WHERE until < inherited_until)");
         sql.update("UPDATE restatements SET lost = true WHERE number > ?", sharedRestatements());
-        long ofEarlierEras = new Restatements(cluster.history().eras())
-                .ofFirst(Math.max(0, sharedEras - 1))
-                .count();
-        sql.update(LOSE_UNLISTED, Long.MIN_VALUE, sharedRestatements() - ofEarlierEras);
+        sql.update(LOSE_UNLISTED, Long.MIN_VALUE, lastSharedRestatement());
     }
 
     /** Takes the size's marks back to what both clusters share. */
@@ -215,12 +219,16 @@ final class Takeover {
                 !inheritance.hasOnlyMoved(sharedEras),
                 position,
                 restatements);
+        // A cluster that goes on from another's state goes on with its numbers too.
+        boolean numbersGoOn =
+                restatementsByEra.size() == cluster.history().eras().size();
         sql.update(
-                "UPDATE level_feed SET source = ?, until = least(until, ?), position = least(position, ?), restatements = 0"
-                        + " WHERE window_s = ?",
+                "UPDATE level_feed SET source = ?, until = least(until, ?), position = least(position, ?),"
+                        + " restatements = least(restatements, ?) WHERE window_s = ?",
                 LevelCopier.source(cluster),
                 sealedBefore,
                 position,
+                numbersGoOn ? lastSharedRestatement() : 0,
                 sizeS);
         sql.update(
                 "UPDATE sizes SET sealed_before = least(sealed_before, ?), restatements = least(restatements, ?) WHERE window_s = ?",

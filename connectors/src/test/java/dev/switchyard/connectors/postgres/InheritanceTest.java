@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.backup.Loss;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Settings;
@@ -47,6 +48,24 @@ class InheritanceTest {
         assertThat(of(archived, era(200, Long.MIN_VALUE), own).archivedThrough(1))
                 .as("and then from a file")
                 .isNull();
+    }
+
+    @Test
+    void aLossWithinAnEraIsATakeoverFromWhereItsArchiveEnded() {
+        Era era = new Era(300, new Routing(List.of(Epoch.first("v1"))), Map.of("v1", 300L), Long.MIN_VALUE);
+        Loss loss = new Loss(0, "lost", 97, 200, 100, Map.of("v1", 98L), Map.of(), 0, 7, 42, 0);
+        Inheritance heir =
+                new Inheritance(new History(List.of(era), 0, Map.of(), 0, 1, List.of(), List.of(loss)), SETTINGS);
+
+        assertThat(heir.history().eras()).extracting(Era::clusterId).containsExactly("lost", null);
+        assertThat(heir.keepsCopy(new Window(10, 80), 1)).isTrue();
+        assertThat(heir.keepsCopy(new Window(2, 90), 1))
+                .as("it sealed after the archive's end")
+                .isFalse();
+        assertThat(heir.windows().incomplete(2)).isEmpty();
+        assertThat(heir.sharedPosition(1)).isEqualTo(42);
+        assertThat(heir.archivedThrough(1)).isEqualTo(Instant.ofEpochSecond(97));
+        assertThat(heir.hasOnlyMoved(1)).isFalse();
     }
 
     private static Inheritance of(Era... eras) {

@@ -1,8 +1,10 @@
 package dev.switchyard.core.backup;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.switchyard.core.control.Jobs;
+import dev.switchyard.core.revision.Head;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -23,6 +25,7 @@ import java.util.Objects;
  * @param unsealed how many windows had rows but were not sealed
  * @param foundedS the ledger's first tick; 0 in a backup from a release up to 0.3
  * @param spared as in {@link KeptWindows}
+ * @param losses within its eras, oldest first
  */
 public record History(
         List<Era> eras,
@@ -30,7 +33,10 @@ public record History(
         Map<Long, Long> keptFromS,
         int unsealed,
         long foundedS,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<WindowRun> spared) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<WindowRun> spared,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Loss> losses) {
     public History {
         eras = List.copyOf(eras);
         keptFromS = Map.copyOf(keptFromS);
@@ -40,7 +46,7 @@ public record History(
     }
 
     public History(List<Era> eras, long position, Map<Long, Long> keptFromS, int unsealed, long foundedS) {
-        this(eras, position, keptFromS, unsealed, foundedS, List.of());
+        this(eras, position, keptFromS, unsealed, foundedS, List.of(), List.of());
     }
 
     public KeptWindows kept() {
@@ -81,7 +87,46 @@ public record History(
     History withNewest(Era era) {
         List<Era> all = new ArrayList<>(eras);
         all.set(all.size() - 1, era);
-        return new History(all, position, keptFromS, unsealed, foundedS, spared);
+        return new History(all, position, keptFromS, unsealed, foundedS, spared, losses);
+    }
+
+    /**
+     * The same with an era for each cluster, and so with no losses. It tells a reader of one of them what the later ones have of it. Levels and
+     * corrections cannot be worked out from it, since those go on through a loss.
+     */
+    public History byCluster() {
+        List<Era> parts = new ArrayList<>();
+        for (int i = 0; i < eras.size(); i++) {
+            Era rest = eras.get(i);
+            long eraFoundedS = i == eras.size() - 1 ? foundedS : rest.foundedS();
+            for (Loss loss : losses) {
+                if (loss.era() == i) {
+                    Era.Corrections made = rest.corrections();
+                    parts.add(loss.asPartOf(rest, eraFoundedS, made == null ? 0 : made.inheritedPosition()));
+                    rest = rest.with(new Era.Corrections(
+                            loss.adjustedThrough(), rest.heads().toList()));
+                }
+            }
+            parts.add(rest);
+        }
+        return new History(parts, position, keptFromS, unsealed, foundedS, spared, List.of());
+    }
+
+    /** By era, the number of the newest restatement that it has from so many of the first clusters. Later eras are left out. */
+    public List<Long> restatementsOfFirst(int clusters) {
+        List<Long> numbers = new ArrayList<>();
+        int left = clusters;
+        for (int i = 0; i < eras.size() && left > 0; i++) {
+            int era = i;
+            List<Loss> within =
+                    losses.stream().filter(loss -> loss.era() == era).toList();
+            numbers.add(
+                    left <= within.size()
+                            ? within.get(left - 1).restatements()
+                            : Head.newestNumber(eras.get(i).heads().toList()));
+            left -= within.size() + 1;
+        }
+        return numbers;
     }
 
     public Era newest() {
@@ -90,6 +135,9 @@ public record History(
 
     /** The earlier eras from which only planned moves led here, oldest first. No event of theirs was lost. */
     public List<Era> movedFrom() {
+        if (!losses.isEmpty()) {
+            return byCluster().movedFrom();
+        }
         int first = eras.size() - 1;
         while (first > 0 && hasMoved(first - 1)) {
             first--;
@@ -102,6 +150,9 @@ public record History(
      * restore into a cluster of the first version, since senders of release 0.5 may have gone on there.
      */
     public Map<String, Instant> lostAfter(Settings settings) {
+        if (!losses.isEmpty()) {
+            return byCluster().lostAfter(settings);
+        }
         Map<String, Instant> lost = new HashMap<>();
         Instant end = null;
         for (int i = eras.size() - 2; i >= 0; i--) {

@@ -1,6 +1,7 @@
 package dev.switchyard.core.control;
 
 import dev.switchyard.core.control.cluster.Births;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.GuardTerms;
@@ -115,4 +116,7 @@ public sealed interface Change {
 
     /** Drops the jars that no build has used since they were uploaded, an hour ago. */
     record ForgetJars() implements Change {}
+
+    /** The state was loaded from an archive, for the nodes of that charter. No leader proposes it. */
+    record Restored(Charter heir, long archivedThroughS) implements Change {}
 }

@@ -113,6 +113,8 @@ final class Rules {
             state.roster = state.roster.withoutBirths();
         } else if (change instanceof Change.ForgetJars) {
             unusedJars().forEach(state.jars::remove);
+        } else if (change instanceof Change.Restored restored) {
+            new Succession(state).apply(restored);
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.backup.Era;
+import dev.switchyard.core.backup.Loss;
 import dev.switchyard.protocol.ClusterVersion;
 import java.util.List;
 import java.util.Objects;
@@ -37,6 +38,19 @@ final class FeedPositions {
                         || (i == 0
                                 ? mayBeOfFirst(eras.get(i), position)
                                 : mayBeOfHeir(eras.get(i - 1), eras.get(i), position)));
+    }
+
+    /** Whether the lost cluster can have given it out, before its archive's end or after, or the one that went on from it. */
+    static boolean mayBeOf(Loss loss, long position) {
+        long newest = Math.max(loss.leastPosition(), Math.max(loss.position(), loss.adjustedThrough()));
+        long next = afterRestoreAt(loss.restoredAtS());
+        return (position >= loss.leastPosition() && position < newest + RANGE)
+                || (position >= next && position < next + RANGE);
+    }
+
+    /** Whether only the lost cluster can have given it to an adjustment. */
+    static boolean isLostAdjustment(Loss loss, long position) {
+        return position > loss.adjustedThrough() && position < afterRestoreAt(loss.restoredAtS());
     }
 
     /** One that a release up to 0.4 founded counts from 0, and only its charter says so. */

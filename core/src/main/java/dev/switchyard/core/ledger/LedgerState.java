@@ -106,11 +106,16 @@ public final class LedgerState {
 
     /** An entry that has been decoded, and its rows grouped. That is most of its cost, and needs no state. */
     public static final class Prepared {
+        private static final LedgerEntry BLANK =
+                new LedgerEntry(0, null, List.of(), List.of(), List.of(), List.of(), null);
+
+        private final @Nullable Resumption resumption;
         private final LedgerEntry entry;
         private final List<Chunk> chunks;
 
         public Prepared(Bytes bytes) {
-            entry = LedgerEntry.decode(bytes);
+            resumption = ResumptionEntry.decode(bytes);
+            entry = resumption == null ? LedgerEntry.decode(bytes) : BLANK;
             chunks =
                     entry.commits().stream().map(Chunk::of).map(Chunk::prepared).toList();
         }
@@ -121,6 +126,11 @@ public final class LedgerState {
     }
 
     public void apply(Prepared prepared) {
+        if (prepared.resumption != null) {
+            restoration.resume(prepared.resumption, book.position(), revisions);
+            book.listAgain();
+            return;
+        }
         LedgerEntry entry = prepared.entry;
         Advance advance = entry.advance();
         if (advance != null && advance.joins(timeS(), epoch())) {

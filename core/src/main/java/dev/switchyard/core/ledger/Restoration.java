@@ -8,6 +8,7 @@ import dev.switchyard.core.backup.BackupRecord.Start;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.EraBuilds;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.backup.Loss;
 import dev.switchyard.core.backup.RestoreProgress;
 import dev.switchyard.core.backup.RestoreSlice;
 import dev.switchyard.core.backup.UnrecordedHolds;
@@ -15,6 +16,7 @@ import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Sealing;
 import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.revision.Flaw;
+import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.revision.RevisionBook;
 import dev.switchyard.core.timeline.Epoch;
@@ -36,6 +38,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,15 +48,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class Restoration {
 
-    /** More versions than a window can get in one cluster. */
-    private static final long VERSIONS_AN_ERA = 1_000_000;
-
     private static final int NOTHING_LOST = 1;
     private static final int DATED = 2;
     private static final int WITH_HEIR = 4;
+    private static final int WITH_LOSSES = 8;
 
     private final Settings settings;
     private final Progress progress;
+    private final Losses losses;
 
     private final boolean wanted;
     private boolean ownPositions;
@@ -75,6 +77,7 @@ final class Restoration {
         this.settings = settings;
         this.progress = progress;
         this.wanted = wanted;
+        losses = new Losses(settings);
     }
 
     boolean isAwaited() {
@@ -131,10 +134,40 @@ final class Restoration {
         long versions = 0;
         for (int i = 0; i < eras.size() && !eras.get(i).hadSealed(window, settings); i++) {
             if (eras.get(i).handsOnEventsOf(window) && settings.closesAtS(window) <= restoredAtS(eras, i)) {
-                versions = VERSIONS_AN_ERA * (i + 1);
+                versions = Losses.VERSIONS_A_CLUSTER * (i + 1);
             }
         }
-        return versions;
+        return versions + losses.earlierVersionsOf(window, inherited(), progress.routing());
+    }
+
+    private @Nullable History inherited() {
+        Start start = parser.start();
+        return start == null ? null : start.history();
+    }
+
+    /** Of all eras, oldest first. */
+    List<Loss> losses() {
+        return losses.withThoseOf(inherited());
+    }
+
+    /**
+     * Notes that all so far was a lost cluster's.
+     *
+     * @param position of the newest change of a window
+     */
+    void resume(Resumption resumption, long position, RevisionBook revisions) {
+        losses.add(new Loss(
+                eras().size(),
+                resumption.getLostClusterId(),
+                resumption.getArchivedThroughS(),
+                Math.max(resumption.getRestoredAtS(), losses.restoredAtS() + 1),
+                progress.timeS(),
+                progress.sealedS(),
+                new TreeMap<>(progress.holds()),
+                leastPosition(),
+                position,
+                revisions.numberedThrough(),
+                Head.newestNumber(revisions.heads())));
     }
 
     /** Release 0.5 recorded it only for the last restore. No other can have begun after its own cluster's end. */
@@ -207,6 +240,9 @@ final class Restoration {
 
     /** The old cluster's feed went on after the backup, and a reader that followed it must miss nothing of this one. */
     long leastPosition() {
+        if (losses.restoredAtS() > 0) {
+            return FeedPositions.afterRestoreAt(losses.restoredAtS());
+        }
         if (wanted) {
             return FeedPositions.afterRestoreAt(takenThroughS());
         }
@@ -222,11 +258,16 @@ final class Restoration {
         boolean belowOwn = position > 0 && position < leastPosition();
         return !isAwaited()
                 && (position > Math.max(newest, leastPosition())
-                        || (belowOwn && !FeedPositions.mayBeOf(eras(), position)));
+                        || (belowOwn
+                                && !FeedPositions.mayBeOf(eras(), position)
+                                && losses().stream().noneMatch(loss -> FeedPositions.mayBeOf(loss, position))));
     }
 
     /** Whether a cluster gave it to an adjustment that its archive lacks. That is billed again, so its reader would have it twice. */
     boolean isLostAdjustment(long position) {
+        if (losses().stream().anyMatch(loss -> FeedPositions.isLostAdjustment(loss, position))) {
+            return true;
+        }
         List<Era> eras = eras();
         long inherited = inheritedPosition();
         for (int i = eras.size() - 1; i >= 0; i--) {
@@ -534,13 +575,19 @@ final class Restoration {
 
     void write(Encoder out) {
         parser.write(out.putString(backup)
-                .putByte((nothingLost ? NOTHING_LOST : 0) | (begunS == 0 ? 0 : DATED) | (heir == null ? 0 : WITH_HEIR))
+                .putByte((nothingLost ? NOTHING_LOST : 0)
+                        | (begunS == 0 ? 0 : DATED)
+                        | (heir == null ? 0 : WITH_HEIR)
+                        | (losses.own().isEmpty() ? 0 : WITH_LOSSES))
                 .putFixed(newestEventS));
         if (begunS != 0) {
             out.putVarint(begunS);
         }
         if (heir != null) {
             out.putString(heir);
+        }
+        if (!losses.own().isEmpty()) {
+            losses.write(out);
         }
     }
 
@@ -553,5 +600,8 @@ final class Restoration {
         parser = BackupParser.read(in);
         begunS = (flags & DATED) == 0 ? 0 : in.getVarint();
         heir = (flags & WITH_HEIR) == 0 ? null : in.getString();
+        if ((flags & WITH_LOSSES) != 0) {
+            losses.read(in);
+        }
     }
 }

@@ -292,6 +292,12 @@ final class WindowBook {
         return header != null && header.amendedAtS().stream().anyMatch(amendedAtS -> amendedAtS > tickS);
     }
 
+    /** After a restore, each live window that readers can see has a higher version, which is a change for the feed. */
+    void listAgain() {
+        position = Math.max(position, restoration.leastPosition());
+        live.values().stream().filter(each -> each.position > 0).forEach(each -> each.position = ++position);
+    }
+
     long position() {
         return position;
     }
@@ -334,7 +340,8 @@ final class WindowBook {
                 archive.kept().fromS(),
                 live.size(),
                 progress.firstTickS(),
-                archive.kept().spared());
+                archive.kept().spared(),
+                restoration.losses());
     }
 
     /** One frame, then one for each live window. */

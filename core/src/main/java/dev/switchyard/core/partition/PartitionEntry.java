@@ -134,6 +134,17 @@ public sealed interface PartitionEntry {
             this(barrier, number, latestS, trimS, advance, parked, events, backfill, List.of(), Bytes.EMPTY, false);
         }
 
+        /** Whether it lets the log forget something because the ledger has it. */
+        public boolean hasWordOfLedger() {
+            return trimS != 0 || backfill.recordedThrough() != 0;
+        }
+
+        public Batch withoutWordOfLedger() {
+            Backfill unrecorded = new Backfill(0, backfill.earliestS(), backfill.events());
+            return new Batch(
+                    barrier, number, latestS, 0, advance, parked, events, unrecorded, refusals, renewed, disksFull);
+        }
+
         private int format() {
             if (disksFull) {
                 return DISKS_FULL_FORMAT;

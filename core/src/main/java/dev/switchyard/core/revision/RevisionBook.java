@@ -268,6 +268,11 @@ public final class RevisionBook {
         return drafts.published();
     }
 
+    /** The newest position that is taken, also by a publication that readers do not see yet. */
+    public long numberedThrough() {
+        return adjustments.view().newest();
+    }
+
     /** The last that came with a backfill; empty if none has. */
     public Bytes finding() {
         return adjustments.finding();

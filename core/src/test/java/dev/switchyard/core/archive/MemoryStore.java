@@ -11,9 +11,9 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /** A store whose writes can fail before or after they take effect. */
-final class MemoryStore implements ObjectStore {
-    final NavigableMap<String, byte[]> objects = new TreeMap<>();
-    BooleanSupplier fails = () -> false;
+public final class MemoryStore implements ObjectStore {
+    public final NavigableMap<String, byte[]> objects = new TreeMap<>();
+    public BooleanSupplier fails = () -> false;
     final Set<String> cold = new HashSet<>();
     long readBytes;
 

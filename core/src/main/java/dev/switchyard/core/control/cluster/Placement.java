@@ -32,6 +32,11 @@ public final class Placement {
 
     /** Every founder computes this from the charter, so it is part of the stored format. */
     static NavigableMap<GroupId, List<String>> founding(Charter charter) {
+        return founding(charter, charter.settings().logs());
+    }
+
+    /** For a restored cluster, whose logs may have split. */
+    public static NavigableMap<GroupId, List<String>> founding(Charter charter, int logs) {
         List<Member> founders = charter.founders();
         Settings settings = charter.settings();
         NavigableMap<GroupId, List<String>> placement = new TreeMap<>();
@@ -39,7 +44,7 @@ public final class Placement {
         Copysets copysets = new Copysets(founders.size());
         List<GroupId> groups = new ArrayList<>(List.of(GroupId.CONTROL, GroupId.LEDGER));
         groups.addAll(settings.shardGroups());
-        IntStream.range(0, settings.logs()).mapToObj(GroupId::partition).forEach(groups::add);
+        IntStream.range(0, logs).mapToObj(GroupId::partition).forEach(groups::add);
         for (GroupId group : groups) {
             int weight = charter.format() < FIRST_FORMAT_WITH_WEIGHTS ? 1 : weight(group, founders.size());
             List<Member> chosen = new ArrayList<>();

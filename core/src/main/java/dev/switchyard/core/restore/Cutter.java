@@ -1,0 +1,194 @@
+package dev.switchyard.core.restore;
+
+import dev.switchyard.core.Messages;
+import dev.switchyard.core.archive.ArchiveException;
+import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.ledger.ShardReportReply;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Json;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes the next cut of a running cluster, and stops nothing for it. Groups hear from each other, so one rule decides the order: a cut
+ * must hold no group that has heard of something which the teller, in the same cut, has not done yet.
+ *
+ * <ul>
+ *   <li>Totals flow from the logs to the shards to the root. So those are read the other way round.
+ *   <li>A little flows back: what a shard may seal, and what a log may forget. {@link Revival} takes that out of the entries again. It
+ *       cannot take it out of a snapshot, so those are chosen before anything is read.
+ *   <li>Control both tells and hears all others. So it is read first and last, and must have decided nothing in between.
+ *   <li>Logs hear from each other after a split or a widening, about what came before that epoch. So each must have the newest.
+ * </ul>
+ *
+ * Any number of nodes may run it at once, and it may break off anywhere.
+ */
+public final class Cutter {
+    /**
+     * An event that is only in an inbox is due by two seconds after a tick that came before its ack, and no log passes that time without
+     * it. A restore forgets the inboxes, so senders must go back further than the logs' time.
+     */
+    public static final long INBOX_LEAD_S = 3;
+
+    /** The cluster's groups. Each call goes to a group's leader, and may fail. */
+    public interface Groups {
+        CompletableFuture<Reading> read(GroupId group);
+
+        /** The newest result of {@link GroupArchive#putSnapshot} with that base; else the base. */
+        CompletableFuture<StoredSnapshot> snapshot(GroupId group, StoredSnapshot base);
+
+        /** See {@link GroupArchive#putEntries}. */
+        CompletableFuture<Void> putEntries(GroupId group, long afterIndex, long throughIndex);
+
+        /** As {@link CompletableFuture#join}. */
+        <T> T await(CompletableFuture<T> answer);
+    }
+
+    /** What a try came to. */
+    public sealed interface Result {}
+
+    public record Made(StateCut cut) implements Result {}
+
+    /** Nothing is wrong, and the next try may succeed. */
+    public record Discarded(String why) implements Result {}
+
+    private final Charter charter;
+    private final StateArchive archive;
+    private final Groups groups;
+
+    public Cutter(Charter charter, StateArchive archive, Groups groups) {
+        this.charter = charter;
+        this.archive = archive;
+        this.groups = groups;
+    }
+
+    /** It throws what the store or a group fails with. */
+    public Result cut() {
+        Reading.OfControl cluster = groups.await(groups.read(GroupId.CONTROL)).ofControl();
+        if (cluster.objection() != null) {
+            return new Discarded(cluster.objection());
+        }
+        StateCut previous = archive.newest().orElse(null);
+        requireOwn(previous, cluster);
+        List<GroupId> logs =
+                IntStream.range(0, cluster.logs()).mapToObj(GroupId::partition).toList();
+        List<GroupId> shards = charter.settings().shardGroups();
+        List<GroupId> all = Stream.of(List.of(GroupId.CONTROL, GroupId.LEDGER), shards, logs)
+                .flatMap(List::stream)
+                .toList();
+        Map<GroupId, GroupCut> before = partsOf(previous, all);
+
+        Map<GroupId, StoredSnapshot> snapshots = snapshotsAfter(before);
+        Reading first = groups.await(groups.read(GroupId.CONTROL));
+        Map<GroupId, Reading> readings = new TreeMap<>();
+        for (List<GroupId> next : List.of(List.of(GroupId.LEDGER), shards, logs, List.of(GroupId.CONTROL))) {
+            readings.putAll(askEach(next, groups::read));
+        }
+
+        String misfit = misfit(first, logs.size(), readings);
+        if (misfit != null) {
+            return new Discarded(misfit);
+        }
+        StateCut cut = describe(previous, snapshots, readings);
+        putEntries(before, cut);
+        return archive.publish(cut) ? new Made(cut) : new Discarded("another node has made this cut");
+    }
+
+    private void requireOwn(@Nullable StateCut previous, Reading.OfControl cluster) {
+        if (previous != null
+                && !(Revival.charterOf(previous).clusterId().equals(charter.clusterId())
+                        && previous.getFoundedS() == cluster.foundedS())) {
+            throw ArchiveException.lasting(archive.store().locate("") + " holds the state of another cluster");
+        }
+    }
+
+    /** A group that the cut lacks has nothing in the archive. */
+    private static Map<GroupId, GroupCut> partsOf(@Nullable StateCut cut, List<GroupId> all) {
+        Map<GroupId, GroupCut> parts = new TreeMap<>();
+        all.forEach(group -> parts.put(group, part(group, GroupArchive.NO_SNAPSHOT, -1)));
+        if (cut != null) {
+            cut.getGroupsList().forEach(part -> parts.replace(new GroupId(part.getGroup()), part));
+        }
+        return parts;
+    }
+
+    private Map<GroupId, StoredSnapshot> snapshotsAfter(Map<GroupId, GroupCut> before) {
+        return askEach(
+                before.keySet(),
+                group -> groups.snapshot(group, of(group, before).getSnapshot()));
+    }
+
+    private static @Nullable String misfit(Reading first, int logs, Map<GroupId, Reading> readings) {
+        Reading last = of(GroupId.CONTROL, readings);
+        if (last.ofControl().revision() != first.ofControl().revision() || last.epoch() != first.epoch()) {
+            return "control has decided something meanwhile";
+        }
+        if (last.ofControl().logs() != logs) {
+            return "the logs have split";
+        }
+        return readings.entrySet().stream()
+                .filter(group -> group.getValue().epoch() != last.epoch()
+                        || group.getValue().timeS() == 0)
+                .map(group -> group.getKey() + " lacks epoch " + last.epoch())
+                .findFirst()
+                .orElse(null);
+    }
+
+    private StateCut describe(
+            @Nullable StateCut previous, Map<GroupId, StoredSnapshot> snapshots, Map<GroupId, Reading> readings) {
+        Reading control = of(GroupId.CONTROL, readings);
+        long slowestS =
+                readings.values().stream().mapToLong(Reading::timeS).min().orElseThrow();
+        StateCut.Builder cut = StateCut.newBuilder()
+                .setCharter(Messages.wrap(Json.encode(Revival.withoutSecrets(charter))))
+                .setFoundedS(control.ofControl().foundedS())
+                .setArchivedThroughS(slowestS - INBOX_LEAD_S)
+                .setTimeS(control.timeS());
+        if (previous != null) {
+            cut.setNumber(previous.getNumber() + 1).setPreviousSha256(StateArchive.hashOf(previous));
+        }
+        readings.forEach((group, reading) -> cut.addGroups(part(group, of(group, snapshots), reading.index())));
+        ShardReportReply root = of(GroupId.LEDGER, readings).root();
+        return (root == null ? cut : cut.setRootStanding(Messages.wrap(Json.encode(root)))).build();
+    }
+
+    private void putEntries(Map<GroupId, GroupCut> before, StateCut cut) {
+        Map<GroupId, GroupCut> parts = partsOf(cut, List.copyOf(before.keySet()));
+        askEach(parts.keySet(), group -> {
+            GroupCut part = of(group, parts);
+            long afterIndex =
+                    Math.max(of(group, before).getIndex(), part.getSnapshot().getIndex());
+            return groups.putEntries(group, afterIndex, part.getIndex());
+        });
+    }
+
+    /** All at once. */
+    private <T> Map<GroupId, T> askEach(Collection<GroupId> asked, Function<GroupId, CompletableFuture<T>> question) {
+        Map<GroupId, CompletableFuture<T>> calls = new TreeMap<>();
+        asked.forEach(group -> calls.put(group, question.apply(group)));
+        groups.await(CompletableFuture.allOf(calls.values().toArray(CompletableFuture[]::new)));
+        Map<GroupId, T> answers = new TreeMap<>();
+        calls.forEach((group, call) -> answers.put(group, call.join()));
+        return answers;
+    }
+
+    private static GroupCut part(GroupId group, StoredSnapshot snapshot, long index) {
+        return GroupCut.newBuilder()
+                .setGroup(group.value())
+                .setSnapshot(snapshot)
+                .setIndex(index)
+                .build();
+    }
+
+    private static <T> T of(GroupId group, Map<GroupId, T> byGroup) {
+        return Objects.requireNonNull(byGroup.get(group));
+    }
+}

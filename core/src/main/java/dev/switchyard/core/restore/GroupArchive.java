@@ -1,0 +1,238 @@
+package dev.switchyard.core.restore;
+
+import dev.switchyard.core.Messages;
+import dev.switchyard.core.archive.ArchiveException;
+import dev.switchyard.core.archive.ObjectStore;
+import dev.switchyard.core.control.cluster.Tokens;
+import dev.switchyard.protocol.Bytes;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.ObjLongConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What an archive holds of one group. Every object's name ends with its SHA-256, so any number of writers agree, and a reader can check
+ * it. It keeps nothing in memory: what is there follows from the newest cut.
+ *
+ * <pre>
+ * snapshots/INDEX-HASH     the list of a snapshot's files, and of their pieces
+ * pieces/INDEX-HASH        a piece of a file, with the index of the snapshot that brought it
+ * entries/FIRST-LAST-HASH  a run of entries. Runs may overlap, since all replicas have the same.
+ * </pre>
+ */
+public final class GroupArchive {
+    /** Of a group that has had no snapshot. */
+    public static final StoredSnapshot NO_SNAPSHOT =
+            StoredSnapshot.newBuilder().setIndex(-1).build();
+
+    private static final String SNAPSHOTS = "snapshots/";
+    private static final String PIECES = "pieces/";
+    private static final String ENTRIES = "entries/";
+    private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(?:(\\d{1,18})-)?[0-9a-f]{64}");
+
+    /** A replica's committed entries. */
+    @FunctionalInterface
+    public interface Entries {
+        /** At least one, and no more once they have reached so many bytes. It throws if the first is trimmed. */
+        List<Bytes> read(long fromIndex, long throughIndex, int maxBytes);
+    }
+
+    private record Stored(String key, long first, long last) {}
+
+    private final ObjectStore store;
+    private final String prefix;
+    private final int objectBytes;
+
+    /** @param objectBytes the size of a piece, and about that of a full run */
+    GroupArchive(ObjectStore store, String prefix, int objectBytes) {
+        this.store = store;
+        this.prefix = prefix;
+        this.objectBytes = objectBytes;
+    }
+
+    /**
+     * Uploads what the base lacks of a later snapshot. It takes nothing from an older one, which may be expiring. So the result can
+     * follow only that base in a cut.
+     */
+    public StoredSnapshot putSnapshot(StoredSnapshot base, LocalSnapshot local) {
+        if (local.index() <= base.getIndex()) {
+            return base;
+        }
+        List<StoredFile> earlier = files(base);
+        Map<String, StoredPiece> pieces = new HashMap<>();
+        earlier.forEach(file -> file.getPiecesList().forEach(piece -> pieces.put(piece.getSha256(), piece)));
+        Set<String> present = keys(PIECES); // From a try that broke off.
+        SnapshotFiles.Builder all = SnapshotFiles.newBuilder();
+        for (LocalSnapshot.File file : local.files()) {
+            StoredFile.Builder stored =
+                    all.addFilesBuilder().setName(file.name()).setMark(file.mark());
+            earlier.stream()
+                    .filter(old -> !file.mark().isEmpty() && old.getMark().equals(file.mark()))
+                    .findAny()
+                    .ifPresentOrElse(
+                            same -> stored.addAllPieces(same.getPiecesList()),
+                            () -> stored.addAllPieces(putFile(local.index(), file, pieces, present)));
+        }
+        Bytes list = Messages.bytes(all.build());
+        StoredSnapshot snapshot = StoredSnapshot.newBuilder()
+                .setIndex(local.index())
+                .setSha256(Tokens.sha256(list))
+                .build();
+        store.create(key(snapshot), List.of(list));
+        return snapshot;
+    }
+
+    private List<StoredPiece> putFile(
+            long index, LocalSnapshot.File file, Map<String, StoredPiece> known, Set<String> present) {
+        List<StoredPiece> pieces = new ArrayList<>();
+        for (long offset = 0; offset < file.length(); offset += objectBytes) {
+            Bytes bytes = file.read(offset, (int) Math.min(objectBytes, file.length() - offset));
+            pieces.add(known.computeIfAbsent(Tokens.sha256(bytes), sha256 -> {
+                StoredPiece piece = StoredPiece.newBuilder()
+                        .setFirstIndex(index)
+                        .setSha256(sha256)
+                        .setLength(bytes.length())
+                        .build();
+                if (!present.contains(key(piece))) {
+                    store.create(key(piece), List.of(bytes));
+                }
+                return piece;
+            }));
+        }
+        return pieces;
+    }
+
+    /** Returns once the archive has the entries after one index and through another. */
+    public void putEntries(long afterIndex, long throughIndex, Entries log) {
+        List<Stored> present = null;
+        for (long next = afterIndex + 1; next <= throughIndex; ) {
+            List<Bytes> entries = log.read(next, throughIndex, objectBytes);
+            if (present == null && next + entries.size() <= throughIndex) {
+                present = list(ENTRIES); // Only a backlog is worth that request: a try may have broken off.
+            }
+            Optional<Stored> there = present == null ? Optional.empty() : furthestWith(next, present);
+            next = 1 + (there.isPresent() ? there.get().last : putRun(next, entries));
+        }
+    }
+
+    private long putRun(long first, List<Bytes> entries) {
+        EntryRun.Builder run = EntryRun.newBuilder();
+        entries.forEach(entry -> run.addEntries(Messages.wrap(entry)));
+        Bytes bytes = Messages.bytes(run.build());
+        long last = first + entries.size() - 1;
+        store.create(prefix + ENTRIES + first + "-" + last + "-" + Tokens.sha256(bytes), List.of(bytes));
+        return last;
+    }
+
+    /** Empty for {@link #NO_SNAPSHOT}. */
+    public List<StoredFile> files(StoredSnapshot snapshot) {
+        return snapshot.equals(NO_SNAPSHOT)
+                ? List.of()
+                : Messages.parse(SnapshotFiles.parser(), get(key(snapshot))).getFilesList();
+    }
+
+    public Bytes read(StoredPiece piece) {
+        return get(key(piece));
+    }
+
+    /** Gives each entry of the cut after its snapshot, in order, with its index. */
+    public void readEntries(GroupCut cut, ObjLongConsumer<Bytes> taker) {
+        long next = cut.getSnapshot().getIndex() + 1;
+        for (Stored run : runsOf(cut)) {
+            EntryRun entries = Messages.parse(EntryRun.parser(), get(run.key));
+            for (; next <= Math.min(run.last, cut.getIndex()); next++) {
+                taker.accept(Messages.bytes(entries.getEntries(Math.toIntExact(next - run.first))), next);
+            }
+        }
+    }
+
+    private List<Stored> runsOf(GroupCut cut) {
+        List<Stored> all = list(ENTRIES);
+        List<Stored> runs = new ArrayList<>();
+        for (long next = cut.getSnapshot().getIndex() + 1; next <= cut.getIndex(); ) {
+            String wanted = prefix + ENTRIES + next + "-*";
+            Stored run = furthestWith(next, all).orElseThrow(() -> ArchiveException.missing(store, wanted));
+            runs.add(run);
+            next = run.last + 1;
+        }
+        return runs;
+    }
+
+    private static Optional<Stored> furthestWith(long index, List<Stored> runs) {
+        return runs.stream()
+                .filter(run -> run.first <= index && index <= run.last)
+                .max(Comparator.comparingLong(Stored::last).thenComparing(Stored::key));
+    }
+
+    /** The keys of all that the cut needs. It throws if one is missing, but reads only the list of files. */
+    Set<String> keysOf(GroupCut cut) {
+        Set<String> needed = keysOf(cut.getSnapshot());
+        Set<String> present = keys(PIECES);
+        for (String key : needed) {
+            if (key.startsWith(prefix + PIECES) && !present.contains(key)) {
+                throw ArchiveException.missing(store, key);
+            }
+        }
+        runsOf(cut).forEach(run -> needed.add(run.key));
+        return needed;
+    }
+
+    private Set<String> keysOf(StoredSnapshot snapshot) {
+        Set<String> keys = new TreeSet<>(Set.of(key(snapshot)));
+        files(snapshot).forEach(file -> file.getPiecesList().forEach(piece -> keys.add(key(piece))));
+        return keys;
+    }
+
+    /** Deletes what neither that snapshot needs, nor any that follows it. What is on its way has a later index, so it stays. */
+    void expireBefore(StoredSnapshot oldest) {
+        Set<String> needed = keysOf(oldest);
+        Stream.of(SNAPSHOTS, PIECES, ENTRIES)
+                .flatMap(folder -> list(folder).stream())
+                .filter(object -> object.last <= oldest.getIndex() && !needed.contains(object.key))
+                .forEach(object -> store.delete(object.key));
+    }
+
+    private Set<String> keys(String folder) {
+        return list(folder).stream().map(Stored::key).collect(Collectors.toSet());
+    }
+
+    private List<Stored> list(String folder) {
+        return store.list(prefix + folder).stream()
+                .map(NAME::matcher)
+                .filter(Matcher::matches)
+                .map(name -> new Stored(
+                        prefix + folder + name.group(),
+                        Long.parseLong(name.group(1)),
+                        Long.parseLong(Objects.requireNonNullElse(name.group(2), name.group(1)))))
+                .toList();
+    }
+
+    private Bytes get(String key) {
+        Bytes bytes = store.read(key, 0, Integer.MAX_VALUE);
+        if (bytes == null) {
+            throw ArchiveException.missing(store, key);
+        }
+        if (!key.endsWith(Tokens.sha256(bytes))) {
+            throw ArchiveException.changed(store, key);
+        }
+        return bytes;
+    }
+
+    private String key(StoredSnapshot snapshot) {
+        return prefix + SNAPSHOTS + snapshot.getIndex() + "-" + snapshot.getSha256();
+    }
+
+    private String key(StoredPiece piece) {
+        return prefix + PIECES + piece.getFirstIndex() + "-" + piece.getSha256();
+    }
+}

@@ -1,0 +1,73 @@
+package dev.switchyard.core.restore;
+
+import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.Past;
+import dev.switchyard.core.ledger.LedgerReads;
+import dev.switchyard.core.ledger.ShardReportReply;
+import dev.switchyard.core.partition.PartitionState;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.protocol.ClusterVersion;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Settings;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a group stands. It must come from a leader that a majority has confirmed since the question was asked, so that it holds all that
+ * any other group had heard from this one by then.
+ *
+ * @param index of the last entry that was applied
+ * @param epoch the newest that it has
+ * @param control null unless the group is control
+ * @param root null unless the group is the root of a sharded ledger
+ */
+public record Reading(
+        long index,
+        long timeS,
+        long epoch,
+        @Nullable OfControl control,
+        @Nullable ShardReportReply root) {
+    /**
+     * @param foundedS the first tick
+     * @param objection why no cut can be made of such a state; null if one can
+     */
+    public record OfControl(
+            long revision,
+            int logs,
+            long foundedS,
+            @Nullable String objection) {}
+
+    public static Reading of(long index, ControlState state) {
+        Routing routing = state.timeline().routing();
+        return new Reading(
+                index,
+                state.timeS(),
+                routing.newestNumber(),
+                new OfControl(
+                        state.config().revision(),
+                        routing.logs(state.settings),
+                        state.timeline().tickFromS(0),
+                        objectionTo(state)),
+                null);
+    }
+
+    private static @Nullable String objectionTo(ControlState state) {
+        if (state.timeline().routing().clusterVersion() < ClusterVersion.THIRD) {
+            return "the upgrade has not been finalized";
+        }
+        return Past.holds(state.timeline(), state.config().past()) ? "the cluster awaits a restore" : null;
+    }
+
+    public static Reading of(long index, GroupId group, LedgerReads ledger, Settings settings) {
+        boolean isRoot = !group.isLedgerShard() && !settings.shardGroups().isEmpty();
+        return new Reading(index, ledger.timeS(), ledger.epoch(), null, isRoot ? ledger.standing(0) : null);
+    }
+
+    public static Reading of(PartitionState log) {
+        return new Reading(log.index(), log.timeS(), log.routing().newestNumber(), null, null);
+    }
+
+    OfControl ofControl() {
+        return Objects.requireNonNull(control);
+    }
+}
