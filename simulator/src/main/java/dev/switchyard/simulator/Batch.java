@@ -39,6 +39,11 @@ record Batch(List<Seed> seeds) {
 
     /** An invoice that is refused or in doubt goes unchecked, so without a floor a system that refuses all would pass. */
     List<String> problems() {
+        return problems("");
+    }
+
+    /** @param options with which a seed is replayed */
+    List<String> problems(String options) {
         List<String> problems = new ArrayList<>();
         if (seeds.size() >= ENOUGH_SEEDS
                 && (invoices() < LEAST_INVOICES_A_SEED * seeds.size()
@@ -52,7 +57,7 @@ record Batch(List<Seed> seeds) {
         }
         seeds.stream()
                 .filter(Seed::failed)
-                .forEach(seed -> problems.add(seed + "\n  replay with: simulator/simulate " + seed.number));
+                .forEach(seed -> problems.add(seed + "\n  replay with: simulator/simulate " + options + seed.number));
         return problems;
     }
 

@@ -49,13 +49,14 @@ final class Client {
     private final Referee referee;
     private Partitioner partitioner;
     private int unanswered;
-    private int requests;
+    private long requests;
 
     Client(Cluster cluster, Referee referee) {
         this.cluster = cluster;
         this.referee = referee;
         Settings settings = cluster.charter.settings();
         partitioner = settings.partitioner();
+        requests = 1000 * cluster.world.nowMs(); // A restored cluster knows the lost one's requests.
         machine = new Machine("client", cluster.world);
         machine.start(true);
     }

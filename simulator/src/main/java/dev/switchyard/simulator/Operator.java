@@ -65,7 +65,8 @@ final class Operator {
         this.decisions = decisions;
         smallestS = settings.smallestS();
         likesPlans = world.chance(0.5);
-        countsUsers = Objects.requireNonNull(decisions.state().config().builds().get("v1"))
+        countsUsers = Objects.requireNonNull(decisions.state().config().version("v1"))
+                .build()
                 .settings()
                 .containsKey("users");
         likesGuards = countsUsers || world.chance(0.35);
@@ -73,8 +74,13 @@ final class Operator {
     }
 
     void start(BooleanSupplier wanted, boolean restored) {
+        while (restored && decisions.state().config().version("v" + (deployed + 1)) != null) {
+            deployed++;
+        }
         give(deploy());
-        client.machine.every(world.between(900, 3000), wanted, () -> give(next()));
+        // A cut that is slow enough to be torn is discarded if a command falls into it.
+        int leisure = world.archives ? world.oneOf(List.of(1, 2, 4)) : 1;
+        client.machine.every((long) leisure * world.between(900, 3000), wanted, () -> give(next()));
         client.machine.every(100, wanted, this::raceThePlan);
         client.machine.every(world.between(1000, 9000), wanted, this::uploadAChunk);
         if (likesGuards && world.chance(0.4)) {

@@ -99,7 +99,7 @@ final class Simulation {
         long keyLow = world.random.nextLong();
         Charter charter = new Charter(
                 world.charterFormat,
-                "simulated",
+                world.archives ? "founded-at-" + world.nowMs() : "simulated",
                 "",
                 keyHigh,
                 keyLow,
@@ -116,15 +116,29 @@ final class Simulation {
         world.note(nodes + " nodes, " + settings + ", " + retention);
     }
 
+    /** One that goes on from the archive of a lost one. */
+    Simulation(Simulation lost, Referee referee, Cluster cluster) {
+        earlier = lost;
+        world = lost.world;
+        settings = lost.settings;
+        this.referee = referee;
+        this.cluster = cluster;
+        client = new Client(cluster, referee);
+    }
+
     /** A small cluster whose settings the seed chooses. */
     static Simulation of(long seed, Consumer<String> trace) {
         return of(seed, Charter.FORMAT, trace);
     }
 
     static Simulation of(long seed, int charterFormat, Consumer<String> trace) {
+        return of(seed, world -> world.charterFormat = charterFormat, trace);
+    }
+
+    static Simulation of(long seed, Consumer<World> setUp, Consumer<String> trace) {
         SplittableRandom random = new SplittableRandom(seed);
         World world = new World(random, START_MS + random.nextInt(60_000), trace);
-        world.charterFormat = charterFormat;
+        setUp.accept(world);
         world.files = seed % REAL_FILES_EVERY == 0 ? new RealFiles() : null;
         world.dwellsOnCorrections = world.chance(0.4);
         int shards = world.oneOf(List.of(1, 1, 2, 3));
@@ -184,7 +198,7 @@ final class Simulation {
         }
     }
 
-    private Faults startTrouble() {
+    Faults startTrouble() {
         troubled = true;
         Faults faults = new Faults(this);
         faults.start(client.machine, () -> troubled);
@@ -204,7 +218,7 @@ final class Simulation {
         return faults;
     }
 
-    private void recover(Faults faults) {
+    void recover(Faults faults) {
         troubled = false;
         faults.heal();
         new Recovery(this).demand();
@@ -259,7 +273,7 @@ final class Simulation {
         return next;
     }
 
-    private void stop() {
+    void stop() {
         world.note("the old cluster stops");
         troubled = false;
         client.machine.destroy();

@@ -91,6 +91,15 @@ public final class AcceptedEvents {
         sent.computeIfAbsent(event.identity(), identity -> new ArrayList<>()).add(event);
     }
 
+    Stream<Usage> sent() {
+        return sent.values().stream().flatMap(List::stream);
+    }
+
+    /** In the order of their logging, for each identity. */
+    Stream<Acceptance> all() {
+        return byIdentity.values().stream().flatMap(List::stream);
+    }
+
     /** Takes a partition's next committed entry. The listener hears of each acceptance before it is recorded. */
     void read(int number, Bytes bytes, Consumer<Acceptance> listener) {
         Partition partition = partitions.get(number);

@@ -11,6 +11,7 @@ import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.ledger.LedgerEntry;
 import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.LedgerState;
+import dev.switchyard.core.ledger.ResumptionEntry;
 import dev.switchyard.core.ledger.reply.AsOf;
 import dev.switchyard.core.ledger.reply.Origin;
 import dev.switchyard.core.ledger.reply.Sealing;
@@ -73,7 +74,8 @@ public final class Referee {
     private final BadRowsNeverSeal guarded;
     private final BadBuildsGo badBuilds;
     private final OneBuildBills oneBuild;
-    private final OneVersionOneAnswer answers = new OneVersionOneAnswer();
+    private final Transcript transcript;
+    private ReadersGoOn readers;
     private final Set<Window> unsealed = new TreeSet<>();
     private long position;
     private long digest;
@@ -82,6 +84,8 @@ public final class Referee {
         this.charter = charter;
         this.world = world;
         settings = charter.settings();
+        transcript = new Transcript(world);
+        readers = new ReadersGoOn(settings);
         events = new AcceptedEvents(settings);
         decisions = new Decisions(charter);
         ledger = ledger(GroupId.LEDGER);
@@ -109,6 +113,23 @@ public final class Referee {
         shadows = new ShadowsAreFair(decisions, expected);
     }
 
+    /** The referee of a cluster that is restored from a cut of this one. It has seen, and checked, only what the cut holds. */
+    public Referee rewoundTo(Transcript.Kept cut) {
+        Referee next = new Referee(world, charter, books.restoredFrom);
+        events.sent().forEach(next.events::sent);
+        next.books.restatements.inherit(books.restatements, cut.taken());
+        next.readers = readers.replaying();
+        transcript.replay(cut, next);
+        next.readers = readers;
+        next.events.backfilled().forEach(each -> next.books.confirmed(each.event(), world.nowMs()));
+        return next;
+    }
+
+    /** It is the same for all clusters that went on from each other's archives. */
+    public ReadersGoOn readers() {
+        return readers;
+    }
+
     /** The ledger as of its last committed entry. */
     public LedgerState ledger() {
         return ledger;
@@ -116,7 +137,8 @@ public final class Referee {
 
     public LedgerState ledger(GroupId group) {
         return ledgers.computeIfAbsent(
-                group, first -> LedgerReplica.emptyState(charter, group, new MemorySealedStore(), new HeapFiles()));
+                group,
+                first -> LedgerReplica.emptyState(world, charter, group, new MemorySealedStore(), new HeapFiles()));
     }
 
     /** A hash of everything committed so far, in order. */
@@ -125,11 +147,14 @@ public final class Referee {
     }
 
     public void committed(GroupId group, Bytes entry) {
+        transcript.committed(group, entry);
         digest = Hashing.komihash5_0(digest).hashBytesToLong(entry.array(), entry.offset(), entry.length());
         if (group.isPartition()) {
             events.read(group.value(), entry, this::logged);
         } else if (group.equals(GroupId.CONTROL)) {
             decided(ControlEntry.read(new Decoder(entry)));
+        } else if (ResumptionEntry.decode(entry) != null) {
+            ledger(group).apply(entry);
         } else {
             applyNotingHolds(group, entry);
             followChanges();
@@ -318,6 +343,7 @@ public final class Referee {
     }
 
     public void judged(List<Usage> run, Verdicts verdicts) {
+        transcript.told(again -> again.judged(run, verdicts));
         for (int i = 0; i < run.size(); i++) {
             countOnce.answered(run.get(i), verdicts.get(i), verdicts.loggedAtS());
             if (verdicts.get(i) == Verdict.ADJUSTED) {
@@ -330,14 +356,17 @@ public final class Referee {
     }
 
     public void offering(AdjustmentSlice slice, List<ComputedPart> parts) {
+        transcript.asked(again -> again.offering(slice, parts));
         oneBuild.offering(slice, parts);
     }
 
     public void sent(Command command) {
+        transcript.asked(again -> again.sent(command));
         oneBuild.sent(command);
     }
 
     public void answered(Command command, Outcome outcome) {
+        transcript.told(again -> again.answered(command, outcome));
         oneBuild.answered(command);
         commands.answered(command, outcome);
     }
@@ -366,12 +395,12 @@ public final class Referee {
         if (header != null) {
             owners.readTotals(header, view.totals());
             exact.read(header, view.totals(), tenant);
-            answers.read(header, view.totals(), tenant);
+            readers.read(header, view.totals(), tenant);
             if (tenant == null) {
                 guarded.read(header, view.totals());
             }
         }
-        versions.read(before, header);
+        versions.read(readers.withoutJump(before), readers.withoutJump(header));
     }
 
     /** Checks every window that has an event, and every comparison, with one replica standing for its group. */

@@ -21,7 +21,7 @@ public final class Restatements {
         final String version;
         private final @Nullable String tenant;
         final Map<String, String> job;
-        private final long beganMs = world.nowMs();
+        private final long beganMs;
 
         /** Until it is done, also the wider ones that it may have taken. */
         private List<Window> spans;
@@ -35,6 +35,18 @@ public final class Restatements {
             this.job = job;
             tenant = asked.tenant();
             spans = widenings(asked.span());
+            beganMs = world.nowMs();
+        }
+
+        private Attempt(Attempt old, boolean done) {
+            version = old.version;
+            job = old.job;
+            tenant = old.tenant;
+            spans = old.spans;
+            beganMs = old.beganMs;
+            endedMs = Math.min(old.endedMs, world.nowMs());
+            onlyBackfills = old.onlyBackfills;
+            this.done = done;
         }
 
         /** @param leftOut the windows that it reports to lie only partly in its span */
@@ -87,6 +99,15 @@ public final class Restatements {
         return attempt;
     }
 
+    /** Takes over those of a lost cluster that a cut from that time can hold. One that had not ended before it is in doubt. */
+    void inherit(Restatements lost, During cut) {
+        for (Attempt old : lost.attempts) {
+            if (old.beganMs <= cut.endedMs()) {
+                attempts.add(new Attempt(old, old.done && old.endedMs < cut.beganMs()));
+            }
+        }
+    }
+
     /** For {@code restate --later-backfills}, which changes no total. */
     public void handedOver(Target asked, String version, Map<String, String> job) {
         began(asked, version, job).onlyBackfills = true;
@@ -95,7 +116,7 @@ public final class Restatements {
     /** Those that may have touched the tenant's rows in the span by then. */
     List<Attempt> touching(Window span, String tenant, long byMs) {
         return attempts.stream()
-                .filter(attempt -> attempt.beganMs <= byMs && attempt.mayOverlap(span))
+                .filter(attempt -> attempt.beganMs <= Math.min(byMs, world.nowMs()) && attempt.mayOverlap(span))
                 .filter(attempt -> attempt.tenant == null || attempt.tenant.equals(tenant))
                 .toList();
     }

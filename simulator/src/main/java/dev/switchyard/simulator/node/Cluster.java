@@ -54,6 +54,7 @@ public final class Cluster {
 
     private final BiConsumer<GroupId, Bytes> observer;
     private final ControlState decided;
+    private final Map<GroupId, Loaded> loaded;
     private final Map<GroupId, List<? extends Replica<?>>> groups = new HashMap<>();
     private final Map<Machine, Node> byMachine = new HashMap<>();
 
@@ -66,21 +67,36 @@ public final class Cluster {
             Charter charter,
             BiConsumer<GroupId, Bytes> observer,
             BiConsumer<AdjustmentSlice, List<ComputedPart>> offering) {
+        this(world, charter, observer, offering, Map.of());
+    }
+
+    /** @param loaded every group, if it is restored from an archive */
+    public Cluster(
+            World world,
+            Charter charter,
+            BiConsumer<GroupId, Bytes> observer,
+            BiConsumer<AdjustmentSlice, List<ComputedPart>> offering,
+            Map<GroupId, Loaded> loaded) {
+        this.loaded = loaded;
         this.world = world;
         this.charter = charter;
-        release = new Release(Release.NUMBER, ClusterVersion.OLDEST, charter.firstClusterVersion());
+        release = world.archives
+                ? Release.THIS
+                : new Release(Release.NUMBER, ClusterVersion.OLDEST, charter.firstClusterVersion());
         this.observer = observer;
         this.offering = offering;
-        decided = ControlState.founding(charter);
+        decided = loaded.isEmpty()
+                ? ControlState.founding(charter)
+                : Objects.requireNonNull(loaded.get(GroupId.CONTROL)).asControl(charter);
         nodes = charter.founders().stream()
                 .map(member -> new Node(this, member))
                 .toList();
         nodes.forEach(node -> byMachine.put(node.machine, node));
-        Roster roster = Roster.founding(charter);
+        Roster roster = decided.roster();
         control = found(GroupId.CONTROL, roster, 0, ControlReplica::new);
         Stream.concat(Stream.of(GroupId.LEDGER), charter.settings().shardGroups().stream())
                 .forEach(group -> ledgers.put(group, found(group, roster, 0, LedgerReplica::new)));
-        addLogs(charter.settings().logs(), roster, 0);
+        addLogs(decided.timeline().routing().logs(charter.settings()), roster, 0);
         nodes.forEach(node -> node.machine.start(true));
     }
 
@@ -114,7 +130,9 @@ public final class Cluster {
 
     private <S, R extends Replica<S>> List<R> found(
             GroupId group, Roster roster, long firstIndex, BiFunction<Node, ModelLog<S>, R> host) {
-        ModelLog<S> log = new ModelLog<>(group, world, firstIndex, entry -> committed(group, entry));
+        Loaded from = loaded.getOrDefault(group, new Loaded(firstIndex - 1, null, List.of()));
+        ModelLog<S> log = new ModelLog<>(group, world, from.snapshotIndex() + 1, entry -> committed(group, entry));
+        from.begin(log);
         logs.add(log);
         List<String> names = roster.nodesOf(group);
         List<R> replicas = new ArrayList<>();

@@ -18,6 +18,7 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.simulator.world.ModelLog;
 import dev.switchyard.simulator.world.Replica;
+import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -60,7 +61,17 @@ public final class LedgerReplica extends Replica<LedgerReplica.Snapshot> {
     }
 
     private LedgerState emptyState() {
-        return emptyState(node.cluster.charter, log.group, sealed, files);
+        return emptyState(node.cluster.world, node.cluster.charter, log.group, sealed, files);
+    }
+
+    /** Where readers are followed from cluster to cluster, each founding has positions of its own, as on real nodes. */
+    public static LedgerState emptyState(
+            World world, Charter charter, GroupId group, SealedStore sealed, HeapFiles files) {
+        LedgerState state = emptyState(charter, group, sealed, files);
+        if (world.archives) {
+            state.useOwnPositions();
+        }
+        return state;
     }
 
     public static LedgerState emptyState(Charter charter, GroupId group, SealedStore sealed, HeapFiles files) {

@@ -63,7 +63,7 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
 
     /** How much longer than it must a replica remembers. Only such a time can be backfilled. */
     static int longerS(World world) {
-        return world.dwellsOnCorrections ? 1000 : world.oneOf(LONGER_S);
+        return world.dwellsOnCorrections || world.archives ? 1000 : world.oneOf(LONGER_S);
     }
 
     /** What a snapshot at that index holds; or, for a later index, what a restart finds on disk. */

@@ -98,6 +98,7 @@ public final class ModelLog<S> {
     private final List<Replica<S>> replicas = new ArrayList<>();
     private final List<Bytes> committed = new ArrayList<>();
     private final long firstIndex;
+    private Replica.@Nullable Snapshot<S> origin;
     private @Nullable Reign reign;
     private long term;
 
@@ -108,6 +109,17 @@ public final class ModelLog<S> {
         this.world = world;
         this.observer = observer;
         world.after(world.between(1, 100), this::watch);
+    }
+
+    /** Gives a new log what a restore has loaded: the state before its first index, and entries that the observer does not see. */
+    public void beginWith(@Nullable S state, List<Bytes> entries) {
+        origin = state == null ? null : new Replica.Snapshot<>(firstIndex - 1, state);
+        committed.addAll(entries);
+    }
+
+    /** What a replica with an empty disk starts from. */
+    Replica.@Nullable Snapshot<S> origin() {
+        return origin;
     }
 
     void join(Replica<S> replica) {

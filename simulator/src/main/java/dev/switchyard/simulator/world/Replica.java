@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param <S> a snapshot
  */
 public abstract class Replica<S> {
-    private record Snapshot<S>(long index, S state) {}
+    public record Snapshot<S>(long index, S state) {}
 
     private record Waiter(long index, Runnable action) {}
 
@@ -53,7 +53,7 @@ public abstract class Replica<S> {
 
     protected abstract void follow();
 
-    protected final void confirmLeading(Runnable confirmed, Runnable inDoubt) {
+    public final void confirmLeading(Runnable confirmed, Runnable inDoubt) {
         if (reign == null) {
             inDoubt.run();
         } else {
@@ -74,6 +74,10 @@ public abstract class Replica<S> {
     /** Gives such a replica its first snapshot. */
     protected final void found(S state) {
         load(new Snapshot<>(log.firstIndex() - 1, state), false);
+    }
+
+    public final @Nullable Snapshot<S> snapshot() {
+        return snapshot;
     }
 
     public final long trimmedIndex() {
@@ -99,7 +103,7 @@ public abstract class Replica<S> {
         reign = null;
         applying = false;
         waiters.clear();
-        load(emptyDisk ? null : snapshot, !emptyDisk);
+        load(emptyDisk ? log.origin() : snapshot, !emptyDisk);
     }
 
     private void load(@Nullable Snapshot<S> from, boolean ownDisk) {

@@ -26,6 +26,9 @@ public final class World {
     /** Of the next cluster that is founded. It decides the cluster version. */
     public int charterFormat = Charter.FORMAT;
 
+    /** Whether its clusters have an archive. They are then at the newest cluster version, and remember identities for the whole run. */
+    public boolean archives;
+
     /** Null where disks are only modelled, which is quicker. */
     public @Nullable RealFiles files;
 
@@ -35,6 +38,7 @@ public final class World {
     private long queueMs;
     private long skippedMs;
     private long scheduled;
+    private boolean remembering;
 
     public World(SplittableRandom random, long startMs, Consumer<String> trace) {
         this.random = random;
@@ -59,6 +63,16 @@ public final class World {
     /** Passes time in which nothing at all runs. */
     public void skip(long spanMs) {
         skippedMs += spanMs;
+    }
+
+    /** Runs it as if at that earlier time, and with no notes. It must schedule nothing. */
+    public void asOf(long pastMs, Runnable action) {
+        long backMs = nowMs() - pastMs;
+        skippedMs -= backMs;
+        remembering = true;
+        action.run();
+        remembering = false;
+        skippedMs += backMs;
     }
 
     public void runFor(long spanMs) {
@@ -98,6 +112,8 @@ public final class World {
     }
 
     public void note(String what) {
-        trace.accept(Instant.ofEpochMilli(realMs()) + " " + what);
+        if (!remembering) {
+            trace.accept(Instant.ofEpochMilli(realMs()) + " " + what);
+        }
     }
 }

@@ -1,0 +1,31 @@
+package dev.switchyard.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Clusters are lost, and restored from the state in their archives. See {@link Disasters}. */
+@Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class DisastersTest {
+    private static final int THREADS = Math.min(10, Runtime.getRuntime().availableProcessors());
+
+    /** One after another, so that a planted mistake ends it soon. */
+    @Test
+    void everyPromiseOutlastsTheClusterInThirtySeeds() {
+        for (long seed = 1; seed <= 30; seed++) {
+            assertThat(Simulator.run(Simulator.Story.DISASTERS, seed).failure())
+                    .as("simulator/simulate --lose-cluster %d", seed)
+                    .isNull();
+        }
+    }
+
+    @Test
+    @Tag("long")
+    void everyPromiseOutlastsTheClusterInTwoHundredMore() {
+        assertThat(Simulator.run(Simulator.Story.DISASTERS, 31, 200, THREADS).problems("--lose-cluster "))
+                .isEmpty();
+    }
+}
