@@ -140,7 +140,7 @@ final class ArchiveRestore {
     private int withHistory(long latestS, @Nullable Partitioner fresh, Task task) throws IOException {
         ExecutorService readers = Executors.newFixedThreadPool(READS_AT_ONCE);
         Path file = Files.createTempFile("switchyard-restore", "");
-        try (ObjectStore store = ObjectStores.open(url)) {
+        try (ObjectStore store = ObjectStores.openPatiently(url, why -> say("Waiting for the store: " + why))) {
             RestorePoint point = new RestorePoint(store, ObjectStores.readAhead(readers), latestS, rememberS, fresh);
             writeHistory(point, file);
             return task.run(point, file, BackupFile.check(file, record -> {}));
@@ -162,9 +162,13 @@ final class ArchiveRestore {
     }
 
     private void sayProgress(long loggedS) {
+        say("At the events of " + Instant.ofEpochSecond(loggedS) + ".");
+    }
+
+    private synchronized void say(String progress) {
         if (System.nanoTime() - saidNs > PROGRESS_EVERY_NS) {
             saidNs = System.nanoTime();
-            out.note("At the events of " + Instant.ofEpochSecond(loggedS) + ".");
+            out.note(progress);
         }
     }
 

@@ -5,23 +5,34 @@ import org.jspecify.annotations.Nullable;
 
 /** The archive cannot be used. The message names the object and the cause, and never a key to the store. */
 public final class ArchiveException extends RuntimeException {
-    private final boolean lasting;
+    private enum Kind {
+        PASSING,
+        UNREACHABLE,
+        LASTING
+    }
+
+    private final Kind kind;
     private final @Nullable String key;
 
-    private ArchiveException(String message, boolean lasting, @Nullable String key) {
+    private ArchiveException(String message, Kind kind, @Nullable String key) {
         super(message, null, false, false);
-        this.lasting = lasting;
+        this.kind = kind;
         this.key = key;
+    }
+
+    /** The store is busy or has gone away, and nothing suggests a wrong setting. So waiting should help. */
+    public static ArchiveException passing(String message) {
+        return new ArchiveException(message, Kind.PASSING, null);
     }
 
     /** Trying again may help. */
     public static ArchiveException unreachable(String message) {
-        return new ArchiveException(message, false, null);
+        return new ArchiveException(message, Kind.UNREACHABLE, null);
     }
 
     /** It needs an operator. */
     public static ArchiveException lasting(String message) {
-        return new ArchiveException(message, true, null);
+        return new ArchiveException(message, Kind.LASTING, null);
     }
 
     public static ArchiveException missing(ObjectStore store, String key) {
@@ -29,7 +40,7 @@ public final class ArchiveException extends RuntimeException {
     }
 
     public static ArchiveException changed(ObjectStore store, String key) {
-        return new ArchiveException(store.locate(key) + " is not what was archived", true, key);
+        return new ArchiveException(store.locate(key) + " is not what was archived", Kind.LASTING, key);
     }
 
     /** The object that is not what was archived, if that is the cause. */
@@ -38,6 +49,10 @@ public final class ArchiveException extends RuntimeException {
     }
 
     public boolean isLasting() {
-        return lasting;
+        return kind == Kind.LASTING;
+    }
+
+    public boolean isPassing() {
+        return kind == Kind.PASSING;
     }
 }

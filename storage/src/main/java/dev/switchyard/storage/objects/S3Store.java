@@ -17,6 +17,8 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -35,6 +37,7 @@ import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -51,6 +54,7 @@ final class S3Store implements ObjectStore {
 
     private static final int TAKEN = 412;
     private static final int PAST_THE_END = 416;
+    private static final Set<Integer> BUSY = Set.of(408, 429, 500, 502, 503, 504);
 
     /** One of AWS's settings; null if it is not set. */
     interface Environment {
@@ -61,6 +65,9 @@ final class S3Store implements ObjectStore {
     private final S3Client client;
     private final String bucket;
     private final String prefix;
+
+    /** Until then, a store that cannot be reached may well have the wrong address. */
+    private volatile boolean hasAnswered;
 
     private S3Store(S3Client client, String bucket, String prefix) {
         this.client = client;
@@ -82,12 +89,21 @@ final class S3Store implements ObjectStore {
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElse("us-east-1");
+        Optional<URI> endpoint = Stream.of(
+                        environment.get("aws.endpointUrlS3", "AWS_ENDPOINT_URL_S3"),
+                        environment.get("aws.endpointUrl", "AWS_ENDPOINT_URL"))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .map(S3Store::endpoint);
+        URI server = endpoint.orElseGet(() -> URI.create("https://s3." + Region.of(region) + ".amazonaws.com"));
         S3ClientBuilder builder = S3Client.builder()
                 .region(Region.of(region))
                 .credentialsProvider(keys(environment))
                 // The JDK's client cannot abort a write that is stuck in TLS.
-                .httpClientBuilder(
-                        Apache5HttpClient.builder().socketTimeout(SILENCE_LIMIT).maxConnections(MOST_CONNECTIONS))
+                .httpClientBuilder(Apache5HttpClient.builder()
+                        .socketTimeout(SILENCE_LIMIT)
+                        .maxConnections(MOST_CONNECTIONS)
+                        .proxyConfiguration(proxyTo(server, environment)))
                 .overrideConfiguration(config -> config.apiCallAttemptTimeout(attemptLimit)
                         .retryStrategy(retries -> retries.retryOnExceptionOrCauseInstanceOf(XMLStreamException.class)))
                 // Many other servers do not know the trailing checksums that it would send.
@@ -95,17 +111,20 @@ final class S3Store implements ObjectStore {
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
                 .serviceConfiguration(
                         config -> config.chunkedEncodingEnabled(false).expectContinueEnabled(false));
-        Stream.of(
-                        environment.get("aws.endpointUrlS3", "AWS_ENDPOINT_URL_S3"),
-                        environment.get("aws.endpointUrl", "AWS_ENDPOINT_URL"))
-                .filter(Objects::nonNull)
-                .findFirst()
-                .ifPresent(
-                        endpoint -> builder.endpointOverride(endpoint(endpoint)).forcePathStyle(true));
+        endpoint.ifPresent(own -> builder.endpointOverride(own).forcePathStyle(true));
         return new S3Store(
                 builder.build(),
                 names.get(0),
                 names.stream().skip(1).map(name -> name + "/").collect(Collectors.joining()));
+    }
+
+    private static ProxyConfiguration proxyTo(URI server, Environment environment) {
+        ProxyConfiguration.Builder proxy =
+                ProxyConfiguration.builder().useSystemPropertyValues(false).useEnvironmentVariableValues(false);
+        HttpProxy.of(server, environment)
+                .ifPresent(found ->
+                        proxy.endpoint(found.address()).username(found.user()).password(found.password()));
+        return proxy.build();
     }
 
     private static URI endpoint(String text) {
@@ -181,6 +200,7 @@ final class S3Store implements ObjectStore {
         try {
             return Bytes.of(client.getObject(
                     request -> request.bucket(bucket).key(prefix + key).range(range), (response, in) -> {
+                        hasAnswered = true;
                         byte[] bytes = new byte[(int) Math.min(length, response.contentLength())];
                         try {
                             new DataInputStream(in).readFully(bytes);
@@ -238,7 +258,9 @@ final class S3Store implements ObjectStore {
                 ? "HTTP " + answer.statusCode() + " "
                         + Objects.toString(answer.awsErrorDetails().errorCode(), "")
                 : String.valueOf(cause.getMessage());
-        return ArchiveException.unreachable("cannot " + verb + " " + locate(key) + ": " + why);
+        String message = "cannot " + verb + " " + locate(key) + ": " + why;
+        boolean passes = cause instanceof S3Exception answer ? BUSY.contains(answer.statusCode()) : hasAnswered;
+        return passes ? ArchiveException.passing(message) : ArchiveException.unreachable(message);
     }
 
     @Override

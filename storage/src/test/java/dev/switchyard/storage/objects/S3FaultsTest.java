@@ -2,19 +2,27 @@ package dev.switchyard.storage.objects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
+import dev.switchyard.core.archive.ArchiveException;
 import dev.switchyard.core.archive.ObjectStore;
 import dev.switchyard.protocol.Bytes;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -59,6 +67,81 @@ class S3FaultsTest {
                 cuttingFirstReply("<ListBucketResult><Contents><Key>logs/one</Key></Contents></ListBucketResult>")) {
             assertThat(store.list("logs/")).containsExactly("one");
         }
+    }
+
+    @Test
+    void aPatientCallerOutlastsThrottlingButNotARefusalNorItsPatience() throws IOException {
+        AtomicInteger status = new AtomicInteger(503);
+        serve(status);
+        List<Long> pausesMs = new ArrayList<>();
+        try (ObjectStore plain = open("http", Duration.ofMinutes(1))) {
+            ObjectStore store = new PatientStore(plain, Duration.ofMillis(150), why -> {}, pauseMs -> {
+                pausesMs.add(pauseMs);
+                status.compareAndSet(503, 200);
+            });
+            assertThat(store.read("one", 0, 9).copy()).asString(UTF_8).isEqualTo("x");
+            assertThat(pausesMs).hasSize(1);
+
+            status.set(403);
+            assertThatThrownBy(() -> store.read("one", 0, 9)).hasMessageContaining("HTTP 403");
+            assertThat(pausesMs).hasSize(1);
+
+            status.set(500);
+            assertThatThrownBy(() -> store.read("one", 0, 9)).hasMessageContaining("HTTP 500");
+            assertThat(pausesMs).hasSizeBetween(2, 3);
+        }
+    }
+
+    @Test
+    void aStoreThatCannotBeReachedIsWaitedForOnlyIfItHasAnsweredBefore() throws IOException {
+        serve(new AtomicInteger(200));
+        try (ObjectStore known = open("http", Duration.ofMinutes(1));
+                ObjectStore fresh = S3Store.open("s3://bucket", only(Map.of("AWS_ENDPOINT_URL", address("http"))))) {
+            known.read("one", 0, 9);
+            server.stop(0);
+            assertThatThrownBy(() -> known.read("one", 0, 9)).matches(e -> ((ArchiveException) e).isPassing());
+            assertThatThrownBy(() -> fresh.read("one", 0, 9)).matches(e -> !((ArchiveException) e).isPassing());
+        }
+    }
+
+    @Test
+    void aSecureStoreIsReachedThroughHttpsProxy() throws Exception {
+        serve(new AtomicInteger(200));
+        server.start();
+        try (ServerSocket proxy = new ServerSocket(0, 9, InetAddress.getLoopbackAddress());
+                ObjectStore store = S3Store.open(
+                        "s3://bucket",
+                        only(Map.of(
+                                "AWS_ENDPOINT_URL",
+                                address("https"),
+                                "http.nonProxyHosts",
+                                "other",
+                                "HTTPS_PROXY",
+                                "localhost:" + proxy.getLocalPort())))) {
+            var unused = threads.submit(() -> store.read("one", 0, 9));
+            proxy.setSoTimeout(60_000);
+            try (Socket tunnel = proxy.accept()) {
+                assertThat(new BufferedReader(new InputStreamReader(tunnel.getInputStream(), UTF_8)).readLine())
+                        .startsWith("CONNECT localhost:" + server.getAddress().getPort());
+            }
+        }
+    }
+
+    private void serve(AtomicInteger status) throws IOException {
+        server = HttpServer.create(ANY_PORT, 0);
+        server.createContext("/", call -> {
+            call.sendResponseHeaders(status.get(), 1);
+            call.getResponseBody().write('x');
+            call.close();
+        });
+    }
+
+    private String address(String scheme) {
+        return scheme + "://localhost:" + server.getAddress().getPort();
+    }
+
+    private static S3Store.Environment only(Map<String, String> variables) {
+        return (property, variable) -> variables.get(variable);
     }
 
     private ObjectStore cuttingFirstReply(String body) throws IOException {
@@ -124,10 +207,7 @@ class S3FaultsTest {
     private ObjectStore open(String scheme, Duration attemptLimit) {
         server.setExecutor(threads);
         server.start();
-        String endpoint = scheme + "://localhost:" + server.getAddress().getPort();
-        return S3Store.open(
-                "s3://bucket",
-                (property, variable) -> variable.equals("AWS_ENDPOINT_URL") ? endpoint : null,
-                attemptLimit);
+
+        return S3Store.open("s3://bucket", only(Map.of("AWS_ENDPOINT_URL", address(scheme))), attemptLimit);
     }
 }
