@@ -12,6 +12,7 @@ import dev.switchyard.protocol.WindowRun;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -233,6 +234,7 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
     /** A window that the old cluster gave as final stays in {@code known_totals}: there is no other copy. It is listed unless it had sealed before the next cluster was founded. */
     private void missUncopied(long sizeS, WindowRun span, Inheritance inheritance) {
         long sinceS = span.fromS();
+        Instant restoredAt = restoredAt(span, inheritance.history());
         for (String found : sql.query(
                 "SELECT " + Sql.WINDOW + " FROM windows"
                         + " WHERE window_s = ? AND window_start >= ? AND window_start < ? ORDER BY window_start",
@@ -240,7 +242,7 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
                 Instant.ofEpochSecond(span.fromS()),
                 Instant.ofEpochSecond(span.toS()))) {
             Window copied = Sql.window(found);
-            missIncomplete(sizeS, sinceS, copied.startS());
+            missIncomplete(sizeS, sinceS, copied.startS(), restoredAt);
             sinceS = copied.endS();
             if (inheritance.wasOpenInTwoClusters(copied)) {
                 sql.update(
@@ -250,7 +252,7 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
                         Instant.ofEpochSecond(copied.endS()));
             }
         }
-        missIncomplete(sizeS, sinceS, span.toS());
+        missIncomplete(sizeS, sinceS, span.toS(), restoredAt);
         sql.update(
                 "INSERT INTO missed SELECT window_s, window_start, window_start + window_s * interval '1 s', 'unsealed'"
                         + " FROM windows WHERE window_s = ? AND window_start >= ? AND window_start < ? AND NOT sealed"
@@ -266,13 +268,26 @@ record Coverage(Sql sql, Schema schema, Settings settings) {
                 Instant.ofEpochSecond(span.toS()));
     }
 
-    private void missIncomplete(long sizeS, long sinceS, long untilS) {
+    /** When the restore began that first left these windows incomplete. Any earlier adjustment of theirs is the lost cluster's. */
+    private static Instant restoredAt(WindowRun incomplete, History history) {
+        List<Era> eras = history.eras();
+        int heir = 1;
+        while (heir < eras.size() - 1 && eras.get(heir).completeFromS() <= incomplete.fromS()) {
+            heir++;
+        }
+        long foundedS = heir < eras.size() - 1 ? eras.get(heir).foundedS() : history.foundedS();
+        return Instant.ofEpochSecond(
+                Objects.requireNonNullElse(eras.get(heir - 1).restoredAtS(), foundedS));
+    }
+
+    private void missIncomplete(long sizeS, long sinceS, long untilS, Instant restoredAt) {
         if (sinceS < untilS) {
             sql.update(
-                    "INSERT INTO missed VALUES (?, ?, ?, 'incomplete') ON CONFLICT DO NOTHING",
+                    "INSERT INTO missed VALUES (?, ?, ?, 'incomplete', NULL, ?) ON CONFLICT DO NOTHING",
                     sizeS,
                     Instant.ofEpochSecond(sinceS),
-                    Instant.ofEpochSecond(untilS));
+                    Instant.ofEpochSecond(untilS),
+                    restoredAt);
         }
     }
 

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * storing anything twice changes nothing.
  */
 final class Schema {
-    private static final int FORMAT = 8;
+    private static final int FORMAT = 9;
     /** Key of the advisory lock under which sinks that start together make the tables once. */
     private static final long SETUP_LOCK = 0x5377697463687961L;
 

@@ -363,6 +363,27 @@ class PostgresSinkTest {
     }
 
     @Test
+    void anUpgradeShowsTheLevelsThatRelease06HidInMissedSpans() throws IOException {
+        postgres.sql("CREATE SCHEMA hidden; SET search_path = hidden;" + script(1)
+                + "INSERT INTO feed VALUES (1, '%s', 0);"
+                        .formatted(CLUSTER.status().clusterId()));
+        for (int format = 2; format <= 8; format++) {
+            postgres.sql("SET search_path = hidden;" + script(format));
+        }
+        postgres.sql("""
+                SET search_path = hidden;
+                INSERT INTO levels VALUES (2, to_timestamp(0), 'hidden', 'vcpus', '{}', 40);
+                INSERT INTO totals VALUES (2, to_timestamp(0), 'hidden', 'unsealed', 'v1', 3, 4, sha256('unsealed'), 0);
+                INSERT INTO missed VALUES (2, to_timestamp(0), to_timestamp(2), 'expired');
+                CREATE VIEW users_own AS SELECT meter || ' ' || value FROM known_totals WHERE tenant = 'hidden'""");
+        assertThat(postgres.sql("TABLE hidden.users_own")).isEmpty();
+
+        sink(CLUSTER, "hidden").exits(0);
+
+        assertThat(postgres.sql("TABLE hidden.users_own")).containsExactly("vcpus 40");
+    }
+
+    @Test
     void anUpgradeOfPublishedTablesNamesAllThatASubscriberNeeds() throws Exception {
         for (String schema : List.of("publisher", "subscriber")) {
             postgres.sql(

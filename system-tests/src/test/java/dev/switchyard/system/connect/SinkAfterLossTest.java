@@ -90,6 +90,34 @@ class SinkAfterLossTest {
     }
 
     @Test
+    void theLostClustersLevelsAndBackfillsStayKnownInWindowsWithNoEvent() throws IOException {
+        Instant start;
+        try (TestCluster old = TestCluster.of(3, Copy.SETTINGS).start()) {
+            Copy copy = copy(old).withMeters();
+            old.done("backup", backup);
+            start = copy.nextLarge();
+            copy.send("vcpus", start, 4);
+            copy.awaitSealedBefore(start.plusSeconds(12));
+            copy.send("calls", start.plusSeconds(8), 7);
+            copy.sink().exits(0);
+            assertThat(copy.invoice(start, 12)).isEqualTo("calls 7, vcpus 48");
+        }
+        try (TestCluster fresh = TestCluster.awaitingRestore(Copy.SETTINGS).start()) {
+            Copy copy = copy(fresh).withMeters();
+            fresh.restoreAndConfirm(backup);
+            copy.awaitSealedBefore(copy.nextLarge());
+
+            copy.sink().exits(0);
+
+            assertThat(postgres.sql("""
+                            SELECT concat_ws(' ', window_s, meter, trim_scale(sum(coalesce(value, sum)))) FROM acme.known_totals
+                            WHERE window_start < '%s' GROUP BY window_s, meter""".formatted(start.plusSeconds(12))))
+                    .containsExactlyInAnyOrder("2 calls 7", "2 vcpus 48", "4 calls 7", "4 vcpus 48");
+            assertThat(copy.inView(4, start, 12)).contains("cannot be trusted");
+        }
+    }
+
+    @Test
     void levelsThatWereOnlyOutOfDateAreCorrectedAndNotSetAside() throws IOException {
         Instant start;
         try (TestCluster old = TestCluster.of(3, Copy.SETTINGS).start()) {
