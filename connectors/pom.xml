@@ -24,6 +24,12 @@
       <artifactId>postgresql</artifactId>
       <version>42.7.15</version>
     </dependency>
+    <!-- For a file's ACL, which the JDK cannot read on Linux. -->
+    <dependency>
+      <groupId>net.java.dev.jna</groupId>
+      <artifactId>jna-platform</artifactId>
+      <version>5.18.1</version>
+    </dependency>
     <!-- The annotations in the PostgreSQL driver, without which javac warns. -->
     <dependency>
       <groupId>org.checkerframework</groupId>

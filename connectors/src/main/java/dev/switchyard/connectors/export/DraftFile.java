@@ -10,6 +10,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Makes the file that is to take another's place, for the same readers. */
 final class DraftFile {
@@ -26,14 +27,27 @@ final class DraftFile {
         }
         FileChannel channel = FileChannel.open(
                 draft, NEW, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-        String mode = PosixFilePermissions.toString(old.permissions());
-        if (!trySet(draft, "group", old.group())) {
-            // The draft's group gets only what everyone had.
-            mode = mode.substring(0, 3) + mode.substring(6).repeat(2);
+        try {
+            open(draft, old, Acl.of(replaced));
+        } catch (IOException e) {
+            channel.close();
+            throw e;
         }
-        trySet(draft, "permissions", PosixFilePermissions.fromString(mode));
-        trySet(draft, "owner", old.owner());
         return channel;
+    }
+
+    /** No step lets in anyone whom the old file kept out, since a reader that opens the draft now could read it later. */
+    private static void open(Path draft, PosixFileAttributes old, @Nullable Acl acl) throws IOException {
+        boolean sameGroup = trySet(draft, "group", old.group());
+        if (acl != null) {
+            (sameGroup ? acl : acl.withGroupAsOthers()).giveTo(draft);
+        } else {
+            Acl.removeFrom(draft);
+            String mode = PosixFilePermissions.toString(old.permissions());
+            String groupAsOthers = mode.substring(0, 3) + mode.substring(6).repeat(2);
+            trySet(draft, "permissions", PosixFilePermissions.fromString(sameGroup ? mode : groupAsOthers));
+        }
+        trySet(draft, "owner", old.owner());
     }
 
     /** Only root can give a file away, and some mounts take none of these. */
