@@ -38,6 +38,16 @@ class UnsureLevelsTest {
     }
 
     @Test
+    void aResizeAtTheTimeOfAStartBillsTheSmallerAndIsNamed() {
+        Window span = rig.nextLarge();
+        rig.send(span.startS() + 5, 2);
+        rig.send(span.startS() + 5, 8);
+
+        assertThat(rig.billed(usage(rig.sealed(span)), LEVEL)).isEqualTo(30);
+        assertThat(ambiguousKeys(span)).contains("'calls'", "which is 2");
+    }
+
+    @Test
     void aSealedReplyNamesNoKeyThatACheckpointWouldHide() {
         Window span = rig.nextLarge();
         rig.send(span.startS() + 5, 0);

@@ -65,6 +65,19 @@ public final class ClusterApi {
         return new ClusterApi(calls, patience, newTimeout);
     }
 
+    /**
+     * The listener hears a sentence for each key of a level that a read finds with several events at one time, on the thread of
+     * that read. It may hear one more than once.
+     */
+    public ClusterApi onAmbiguousKey(Consumer<String> listener) {
+        HttpCalls listening = new HttpCalls(
+                calls,
+                headers -> headers.allValues(AmbiguousKeysHeader.NAME).stream()
+                        .flatMap(AmbiguousKeysHeader::read)
+                        .forEach(listener));
+        return new ClusterApi(listening, patience, timeout);
+    }
+
     /** Makes any text safe as one path segment or query value. */
     public static String escape(String text) {
         return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace(".", "%2E");

@@ -10,6 +10,7 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpConnectTimeoutException;
+import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.net.http.HttpTimeoutException;
@@ -19,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLHandshakeException;
 
 /** Sends a request to one node after another, starting with the one that last answered. */
@@ -32,7 +34,8 @@ final class HttpCalls {
     private final Endpoints endpoints;
     private final HttpClient http;
     private final Duration stallLimit;
-    private final AtomicInteger preferred = new AtomicInteger();
+    private final AtomicInteger preferred;
+    private final Consumer<HttpHeaders> onSuccess;
 
     @FunctionalInterface
     interface BodyReader<T> {
@@ -69,6 +72,17 @@ final class HttpCalls {
                 .connectTimeout(connectTimeout)
                 .sslContext(endpoints.sslContext())
                 .build();
+        preferred = new AtomicInteger();
+        onSuccess = headers -> {};
+    }
+
+    /** The same connections, with a listener for the headers of each reply that is no error. */
+    HttpCalls(HttpCalls shared, Consumer<HttpHeaders> onSuccess) {
+        endpoints = shared.endpoints;
+        http = shared.http;
+        stallLimit = shared.stallLimit;
+        preferred = shared.preferred;
+        this.onSuccess = onSuccess;
     }
 
     /** Tries every node at least once, and goes on until the patience is used up. */
@@ -122,6 +136,7 @@ final class HttpCalls {
                 if (reply.statusCode() / 100 != 2) {
                     throw problem(reply.statusCode(), body.readNBytes(MAX_PROBLEM_BYTES));
                 }
+                onSuccess.accept(reply.headers());
                 return reader.read(body);
             }
         } catch (ConnectException | HttpConnectTimeoutException e) {

@@ -1,9 +1,11 @@
 package dev.switchyard.connectors.export;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.time.Instant;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Totals and adjustments of windows that are ready, as text. */
@@ -11,14 +13,16 @@ interface Export {
     /**
      * @param unsealed how many of the windows can still be amended
      * @param lacksCorrectionsAfter null unless some are from a lost cluster's backup, which was taken at this time
+     * @param ambiguousKeys sentences that name keys of levels with several events at one time
      */
     record Summary(
             long windows,
             long rows,
             long unsealed,
-            @Nullable Instant lacksCorrectionsAfter) {
+            @Nullable Instant lacksCorrectionsAfter,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ambiguousKeys) {
         Summary(long windows, long rows, long unsealed) {
-            this(windows, rows, unsealed, null);
+            this(windows, rows, unsealed, null, List.of());
         }
     }
 

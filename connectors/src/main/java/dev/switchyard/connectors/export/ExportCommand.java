@@ -28,8 +28,10 @@ import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -134,7 +136,8 @@ public final class ExportCommand implements Subcommand {
             throw Failure.wrongCall("--allow-unsealed needs --window, whose rows say whether they are sealed");
         }
         Span span = size == null ? null : new Span(size.toSeconds(), chosen.from(), chosen.to());
-        Reads reads = new Reads(cluster.api(), tenant, allowIncomplete);
+        Set<String> ambiguous = new ConcurrentSkipListSet<>();
+        Reads reads = new Reads(cluster.api().onAmbiguousKey(ambiguous::add), tenant, allowIncomplete);
         List<Long> sizesS =
                 span == null ? ClusterFacts.of(reads.api()).settings().windowsS() : List.of(span.sizeS());
         List<Span> tiles = chosen.tiles(sizesS);
@@ -162,12 +165,13 @@ public final class ExportCommand implements Subcommand {
                 : new WindowExport(reads, span, tenant, standing, chosenFormat());
         return writer -> {
             Export.Summary summary = export.writeTo(writer);
-
+            ambiguous.forEach(words -> out.note("WARNING: " + Text.line(words) + "."));
             return new Export.Summary(
                     summary.windows(),
                     summary.rows(),
                     summary.unsealed() + unsettled,
-                    standing.lacksCorrectionsAfter());
+                    standing.lacksCorrectionsAfter(),
+                    List.copyOf(ambiguous));
         };
     }
 

@@ -3,6 +3,7 @@ package dev.switchyard.connectors.postgres;
 import dev.switchyard.cli.Connection;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Text;
+import dev.switchyard.client.api.ClusterApi;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +66,8 @@ public final class PostgresCommand implements Callable<Integer> {
             out.note("WARNING: the sink trusts whatever server answers, as psql does. Set sslmode=verify-full.");
         }
         Selection chosen = windows.isEmpty() ? null : Selection.typed(String.join(",", windows));
-        PostgresSink.Summary summary = new PostgresSink(cluster.api(), url, schema, chosen).run(!once, interval);
+        ClusterApi api = cluster.api().onAmbiguousKey(words -> out.note("WARNING: " + Text.line(words) + "."));
+        PostgresSink.Summary summary = new PostgresSink(api, url, schema, chosen).run(!once, interval);
         return out.result(
                 summary,
                 "Stored " + Text.count(summary.changes(), "change") + ", up to position " + summary.position()

@@ -5,7 +5,6 @@ import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +46,7 @@ final class KeyWalk {
     private int passed;
     private long nowNanos;
 
-    /** The one that won, if the key's latest steps disagree. */
+    /** The one that won, if the key's latest time has several events. A row does not tell whether their amounts differed. */
     private @Nullable Step unsure;
     /** For each boundary, the largest windows' level there. */
     private final @Nullable Step[] held;
@@ -84,7 +83,7 @@ final class KeyWalk {
             Step winner = winner(steps, size);
             if (winner != null) {
                 boolean stops = Objects.requireNonNull(winner.amount()).signum() == 0;
-                if (winner.ofSeveral()) {
+                if (events(steps, size) > 1) {
                     unsure = winner;
                 }
                 boolean holds = !stops && !precedeTheirMeter(steps, size);
@@ -169,15 +168,15 @@ final class KeyWalk {
                         .add(step);
             }
         }
-        List<Step> standing = byRow.values().stream().flatMap(List::stream).toList();
-        if (standing.isEmpty()) {
-            return null;
+        return byRow.values().stream().flatMap(List::stream).min(Step.TIES).orElse(null);
+    }
+
+    private long events(List<Step> steps, int size) {
+        long events = 0;
+        for (Step step : steps) {
+            events += counts(step, size) ? step.events() : 0;
         }
-        Step winner = Collections.min(standing, Step.TIES);
-        if (Step.AMOUNTS.compare(winner, Collections.max(standing, Step.AMOUNTS)) != 0) {
-            unsure = winner;
-        }
-        return winner;
+        return events;
     }
 
     private boolean counts(Step step, int size) {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param size its window's place among the cluster's sizes
  * @param replaces whether it is a restatement's, which takes the place of the same row's earlier amounts
- * @param ofSeveral whether it is a stop whose row has merged several events, of which it keeps only the smallest amount
+ * @param events how many its row has merged, of which it keeps only the smallest amount. A restatement's is a difference.
  * @param amount null where a restatement has removed the row
  * @param patchNanos when the patch came that its level waits for, if a late event has set it before that; otherwise {@link #NO_PATCH}
  */
@@ -32,7 +32,7 @@ record Step(
         int size,
         Totals totals,
         boolean replaces,
-        boolean ofSeveral,
+        long events,
         long expiresAtNanos,
         Bytes dimensions,
         @Nullable BigDecimal amount,
@@ -46,7 +46,7 @@ record Step(
 
     static final long NO_PATCH = Long.MIN_VALUE;
 
-    static final Comparator<Step> AMOUNTS = Comparator.comparing(step -> Objects.requireNonNull(step.amount));
+    private static final Comparator<Step> AMOUNTS = Comparator.comparing(step -> Objects.requireNonNull(step.amount));
 
     /** Of one key's steps at one time, the first in this order holds. */
     static final Comparator<Step> TIES =
@@ -54,7 +54,7 @@ record Step(
 
     private static final List<Totals> TOTALS = List.of(Totals.values());
     private static final int REPLACES = 1;
-    private static final int OF_SEVERAL = 2;
+    private static final int HAS_COUNT = 2;
 
     static Step of(RowReader row, LevelChange change, int size, Totals totals) {
         long lastingNanos = change.expiresS() * EventFormat.NANOS_PER_SECOND;
@@ -66,9 +66,7 @@ record Step(
                 size,
                 totals,
                 row.state().replaces(),
-                row.count() > 1
-                        && !row.sum().isAbsent()
-                        && row.sum().toBigDecimal().signum() == 0,
+                row.count(),
                 expires ? change.timeNanos() + lastingNanos : Long.MAX_VALUE,
                 change.dimensions(),
                 row.sum().isAbsent() ? null : row.sum().toBigDecimal(),
@@ -85,7 +83,7 @@ record Step(
                         size,
                         totals,
                         replaces,
-                        ofSeveral,
+                        events,
                         expiresAtNanos,
                         dimensions,
                         amount,
@@ -101,7 +99,7 @@ record Step(
                 size,
                 in,
                 false,
-                false,
+                1,
                 expiresAtNanos,
                 dimensions,
                 amount,
@@ -135,7 +133,10 @@ record Step(
         // The last byte is small, so that it passes for a plain sum's name.
         name.putByte(size)
                 .putByte(TOTALS.indexOf(totals))
-                .putByte((replaces ? REPLACES : 0) | (ofSeveral ? OF_SEVERAL : 0));
+                .putByte((replaces ? REPLACES : 0) | (events != 1 ? HAS_COUNT : 0));
+        if (events != 1) {
+            name.putSigned(events);
+        }
         if (patchNanos != NO_PATCH) {
             name.putVarint(patchNanos).putByte(0);
         }
@@ -164,7 +165,7 @@ record Step(
                 size,
                 totals,
                 (flags & REPLACES) != 0,
-                (flags & OF_SEVERAL) != 0,
+                (flags & HAS_COUNT) != 0 ? in.getSigned() : 1,
                 lastingNanos == 0 ? Long.MAX_VALUE : timeNanos + lastingNanos,
                 dimensions,
                 amount.isAbsent() ? null : amount.toBigDecimal(),

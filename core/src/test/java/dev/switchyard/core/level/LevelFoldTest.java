@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.rows.LevelChange;
 import dev.switchyard.core.rows.Row;
 import dev.switchyard.core.rows.RowKey;
+import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowState;
 import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.core.spill.RowSorter;
@@ -27,6 +28,8 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LevelFoldTest {
     private static final List<Long> SIZES_S = List.of(10L, 100L);
@@ -160,15 +163,42 @@ class LevelFoldTest {
     }
 
     @Test
-    void differentAmountsAtOneTimeAreNamedAndEqualOnesAreNot() {
+    void differentAmountsOrDimensionsAtOneTimeAreNamed() {
         set("resized", 5, "eu", "4", NEVER);
         set("resized", 5, "us", "8", NEVER);
-        set("twice", 5, "eu", "4", NEVER);
-        set("twice", 5, "us", "4", NEVER);
+        set("moved", 5, "eu", "4", NEVER);
+        set("moved", 5, "us", "4", NEVER);
+        set("alone", 5, "eu", "4", NEVER);
 
         bill(0, 100);
 
-        assertThat(ambiguous).singleElement().asString().contains("'resized'", "'acme'", "00:00:05Z");
+        assertThat(ambiguous)
+                .satisfiesExactlyInAnyOrder(
+                        words -> assertThat(words).contains("'resized'", "'acme'", "00:00:05Z"),
+                        words -> assertThat(words).contains("'moved'"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2, , 1", "1, , 0", "2, 0, 1", "1, 0, 0", "1, 1, 1", "2, -1, 0", "3, -1, 1"})
+    void aRowIsNamedWhileItHoldsSeveralEvents(long merged, @Nullable Long restatedBy, int named) {
+        for (long sizeS : SIZES_S) {
+            changes.add(new Change(sizeS, 0, counting(merged, row("a", 5, "eu", "2", NEVER, false))));
+            if (restatedBy != null) {
+                changes.add(new Change(sizeS, 1, counting(restatedBy, row("a", 5, "eu", "3", NEVER, true))));
+            }
+        }
+
+        assertThat(bill(0, 100)).isEqualTo(Map.of("eu", restatedBy == null ? "190" : "285"));
+        assertThat(ambiguous).hasSize(named);
+    }
+
+    private static Bytes counting(long events, Bytes one) {
+        RowReader row = new RowReader(one);
+        row.next();
+        RowState state = new RowState().set(events, row.sum());
+        Encoder out = new Encoder().putBytes(row.tenantBytes()).putBytes(row.keyBytes());
+        (row.state().replaces() ? state.replacing() : state).write(out);
+        return out.bytes();
     }
 
     private void startFromCarried() {

@@ -1,5 +1,6 @@
 package dev.switchyard.server.api.reads;
 
+import dev.switchyard.client.api.AmbiguousKeysHeader;
 import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -54,6 +55,11 @@ public final class LevelNotes {
     @Nullable
     List<String> ambiguous() {
         return ambiguous.isEmpty() ? null : ambiguous;
+    }
+
+    /** For any reply, since one of bare rows has no other place. */
+    Map<String, String> headers() {
+        return ambiguous.isEmpty() ? Map.of() : Map.of(AmbiguousKeysHeader.NAME, AmbiguousKeysHeader.of(ambiguous));
     }
 
     /** A sealed window lacks no event however old its own {@code as_of} is, so it holds nothing back. */

@@ -19,6 +19,7 @@ import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.transport.Futures;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -269,7 +270,7 @@ public final class RowReads implements AutoCloseable {
         Bytes first = Streamed.orEmpty(parts.next());
         Bytes second = parts.next();
         if (second == null) {
-            return CompletableFuture.completedFuture(Response.of(200, query.contentType(), first));
+            return CompletableFuture.completedFuture(new Response(200, query.contentType(), first, notes.headers()));
         }
         long heldBytes = 6L * first.length()
                 + (long) WINDOW_BYTES * windows.size()
@@ -280,9 +281,11 @@ public final class RowReads implements AutoCloseable {
                 sorter.close();
                 release.run();
             });
-            Map<String, String> length =
-                    parts instanceof Measured measured ? Map.of("Content-Length", "" + measured.bytes()) : Map.of();
-            return new Response(200, query.contentType(), first, length, rest);
+            Map<String, String> headers = new HashMap<>(notes.headers());
+            if (parts instanceof Measured measured) {
+                headers.put("Content-Length", "" + measured.bytes());
+            }
+            return new Response(200, query.contentType(), first, headers, rest);
         });
     }
 
