@@ -81,7 +81,7 @@ public final class DatabaseUrl {
         SQLException last = null;
         for (String url : jdbcUrls) {
             try {
-                return Objects.requireNonNull(new Driver().connect(url, properties));
+                return LoginLimit.connect(url, properties);
             } catch (SQLException e) {
                 said.add(e.getMessage());
                 last = e;

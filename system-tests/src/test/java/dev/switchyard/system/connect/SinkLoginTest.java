@@ -7,6 +7,9 @@ import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.local.Ports;
 import dev.switchyard.connectors.postgres.DatabaseUrl;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -142,6 +145,25 @@ class SinkLoginTest {
         logIn("plain" + elsewhere + "?sslmode=prefer", environment);
         logIn("app" + elsewhere, environment);
         logIn("legacy" + elsewhere, environment);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"?connect_timeout=5&sslmode=disable,", "'', PGCONNECT_TIMEOUT=5"})
+    void aHostThatTakesTheConnectionAndSaysNothingIsLeftForTheNext(String query, String variables) throws Exception {
+        try (ServerSocket frozen = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+            String target = "legacy:sample@127.0.0.1:" + frozen.getLocalPort() + ",HOST/postgres" + query;
+
+            try (Connection connection = new DatabaseUrl(url(target), prepare(null, variables)).connect();
+                    Socket left = frozen.accept()) {
+                assertThat(connection.getNetworkTimeout())
+                        .as("a query may take longer than a login")
+                        .isEqualTo(600_000);
+                left.setSoTimeout(60_000);
+                assertThat(left.getInputStream().readAllBytes())
+                        .as("all that it sent before it hung up")
+                        .isNotEmpty();
+            }
+        }
     }
 
     private Map<String, String> prepare(String copies, String variables) throws IOException {
