@@ -167,7 +167,8 @@ public final class Node implements AutoCloseable {
                 gauge.strain(),
                 warmUp.isRunning(),
                 budget.limitsReached(),
-                Stream.concat(failures.report().stream(), ambiguousKeys.report().stream())
+                Stream.of(failures.report(), ambiguousKeys.report(), workers.warnings())
+                        .flatMap(List::stream)
                         .toList(),
                 workers.unrecordedLateUses(),
                 tls == null ? null : tls.expires());

@@ -36,11 +36,15 @@ final class JobLoader {
      *
      * @param onSpoiled hears of a fault that puts the job's earlier additions in doubt too
      */
-    JobLoader(@Nullable String jar, Map<String, String> settings, Consumer<IllegalStateException> onSpoiled)
+    JobLoader(
+            @Nullable String jar,
+            Map<String, String> settings,
+            Consumer<IllegalStateException> onSpoiled,
+            StockJob.Unmatched unmatched)
             throws MalformedURLException {
         this.onSpoiled = onSpoiled;
         this.settings = Map.copyOf(settings);
-        instances = jar == null ? StockJob::new : provider(Path.of(jar));
+        instances = jar == null ? () -> new StockJob(unmatched) : provider(Path.of(jar));
         long beganAtNanos = System.nanoTime();
         Job first = configured(instances);
         levels = List.copyOf(first.levels());

@@ -57,7 +57,9 @@ public final class Pipe {
         /** From the worker, every second: how busy it is, in thousandths. */
         BEAT,
         /** To the worker, which sends it back when the run has finished the entries before it. */
-        MARK
+        MARK,
+        /** From the worker: the type of an event that no meter definition takes, and words that name the event. */
+        UNMATCHED
     }
 
     /** A message about one run is named by its task's attempt; any other by 0. */

@@ -30,6 +30,7 @@ public final class WorkerMain {
     /** Given up to say which event used up the heap. */
     private static final AtomicReference<byte @Nullable []> RESERVE = new AtomicReference<>(new byte[8 << 20]);
 
+    private final UnmatchedSample unmatched = new UnmatchedSample(this::send);
     private final Pipe pipe;
 
     private WorkerMain(Pipe pipe) {
@@ -95,7 +96,7 @@ public final class WorkerMain {
         JobLoader jobs;
         try {
             setup = WorkerMessages.Setup.decode(body);
-            jobs = new JobLoader(setup.jar(), setup.build().settings(), this::spoiled);
+            jobs = new JobLoader(setup.jar(), setup.build().settings(), this::spoiled, unmatched);
         } catch (Throwable e) {
             String why = e instanceof IllegalArgumentException ? String.valueOf(e.getMessage()) : Runner.describe(e);
             send(new Message(Kind.LOAD_ERROR, 0, 0, Bytes.of(why.getBytes(UTF_8))));
@@ -151,6 +152,7 @@ public final class WorkerMain {
     }
 
     private void beat(long busyThousandths) {
+        unmatched.beat();
         send(new Message(Kind.BEAT, 0, busyThousandths, Bytes.EMPTY));
     }
 

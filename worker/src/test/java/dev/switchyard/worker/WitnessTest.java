@@ -183,7 +183,7 @@ class WitnessTest {
 
     private void run(String mode) throws IOException {
         Path jar = Files.write(folder.resolve("job.jar"), JobPacker.pack(Varied.class));
-        Job job = new JobLoader(jar.toString(), Map.of("mode", mode), reported::add).create();
+        Job job = new JobLoader(jar.toString(), Map.of("mode", mode), reported::add, (type, example) -> {}).create();
         for (int i = 0; i < EVENTS; i++) {
             job.process(TestEvent.of("vm-" + i / 2, i % 2 == 0 ? "start" : "stop", 4), REFUSES_EMPTY_NAMES);
         }

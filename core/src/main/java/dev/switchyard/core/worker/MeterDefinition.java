@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param by the fields that are its dimensions
  * @param where by field, the texts of which an event must have one
  * @param key for a level, the field that says whose level it is
- * @param endsOthers whether an event that {@code where} does not take ends its key's level
+ * @param otherwise what it says of an event that {@code where} does not take
  */
 record MeterDefinition(
         Meter meter,
@@ -34,8 +35,16 @@ record MeterDefinition(
         Map<String, Set<String>> where,
         @Nullable String key,
         @Nullable Duration expires,
-        boolean endsOthers) {
+        Otherwise otherwise) {
     private static final String AMOUNT = "value";
+
+    enum Otherwise {
+        /** It is passed over, and reported unless another definition takes it. */
+        UNSAID,
+        IGNORE,
+        /** It ends its key's level. */
+        END
+    }
 
     /** How an event stands to {@code where}. */
     private enum Match {
@@ -44,10 +53,11 @@ record MeterDefinition(
         HAS_ANOTHER_VALUE
     }
 
-    void addTo(Meters meters, Event event, Map<String, ?> data, @Nullable BigDecimal scale) {
+    /** Returns whether it has added anything. */
+    boolean addTo(Meters meters, Event event, Map<String, ?> data, @Nullable BigDecimal scale) {
         Match match = match(event, data);
         if (match != Match.TAKEN && !endsLevel(match, data)) {
-            return;
+            return false;
         }
         Meter row = meter;
         for (String dimension : by) {
@@ -55,7 +65,7 @@ record MeterDefinition(
         }
         if (meter.aggregate() == Aggregate.DISTINCT) {
             meters.addDistinct(row, label(event, data, value));
-            return;
+            return true;
         }
         BigDecimal sent = match == Match.TAKEN ? amountOf(field(data, value)) : BigDecimal.ZERO;
         BigDecimal amount = sent == null || scale == null ? sent : sent.multiply(scale);
@@ -64,6 +74,19 @@ record MeterDefinition(
         } else {
             meters.setLevel(row, label(event, data, key), amount, expires);
         }
+        return true;
+    }
+
+    /** What the event has in each field that {@code where} tests, as in {@code region is 'ap'}. */
+    Stream<String> describeTested(Event event, Map<String, ?> data) {
+        return where.keySet().stream().map(field -> {
+            String found = Labels.value(label(event, data, field));
+            return field + " is " + (found == null ? "absent" : "'" + found + "'");
+        });
+    }
+
+    private boolean endsOthers() {
+        return otherwise == Otherwise.END;
     }
 
     private Match match(Event event, Map<String, ?> data) {
@@ -82,16 +105,16 @@ record MeterDefinition(
     /** For an event that is not taken. A stop often has no field but its key and its zero. */
     private boolean endsLevel(Match match, Map<String, ?> data) {
         if (key == null || match == Match.HAS_ANOTHER_VALUE) {
-            return endsOthers;
+            return endsOthers();
         }
         BigDecimal sent = amountOf(field(data, value));
-        return sent != null && (endsOthers || sent.signum() == 0);
+        return sent != null && (endsOthers() || sent.signum() == 0);
     }
 
     /** For a level: all that decides whether an event reaches a key. A {@code where} that ends the others hides no stop. */
     LevelSource source() {
         Map<String, Set<String>> hiding = new TreeMap<>();
-        if (!endsOthers) {
+        if (!endsOthers()) {
             where.forEach((field, texts) -> hiding.put(field, new TreeSet<>(texts)));
         }
         return new LevelSource(

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.core.worker.MeterDefinition.Otherwise;
 import dev.switchyard.job.Aggregate;
 import dev.switchyard.job.Meter;
 import dev.switchyard.job.internal.Labels;
@@ -20,6 +21,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the stock job's setting {@code meters}. It is strict, since a misspelled key would bill the wrong thing. */
 public final class MeterDefinitions {
@@ -43,17 +46,26 @@ public final class MeterDefinitions {
 
     /** None for a jar, or for a list that no job can run. */
     public static List<Source> sourcesOf(Build build) {
-        String json = build.settings().get(SETTING);
-        if (json == null || build.jarSha256() != null) {
-            return List.of();
+        return definitionsOf(build.jarSha256(), build.settings())
+                .map(definition -> new Source(definition.meter().name(), definition.type()))
+                .toList();
+    }
+
+    /** Whether a worker of release 0.6 could not load them, since only a level had {@code otherwise} there. */
+    public static boolean needThirdVersion(@Nullable String jarSha256, Map<String, String> settings) {
+        return definitionsOf(jarSha256, settings)
+                .anyMatch(definition -> definition.key() == null && definition.otherwise() != Otherwise.UNSAID);
+    }
+
+    private static Stream<MeterDefinition> definitionsOf(@Nullable String jarSha256, Map<String, String> settings) {
+        String json = settings.get(SETTING);
+        if (json == null || jarSha256 != null) {
+            return Stream.empty();
         }
         try {
-            return byType(json).values().stream()
-                    .flatMap(List::stream)
-                    .map(definition -> new Source(definition.meter().name(), definition.type()))
-                    .toList();
+            return byType(json).values().stream().flatMap(List::stream);
         } catch (IllegalArgumentException e) {
-            return List.of();
+            return Stream.empty();
         }
     }
 
@@ -116,17 +128,17 @@ public final class MeterDefinitions {
                 conditions(json.path("where")),
                 isLevel ? text(json, "key") : null,
                 json.has("expires") ? expiry(text(json, "expires")) : null,
-                endsOthers(json, isLevel));
+                otherwise(json, isLevel));
     }
 
-    private static boolean endsOthers(JsonNode json, boolean isLevel) {
+    private static Otherwise otherwise(JsonNode json, boolean isLevel) {
         if (!json.has(OTHERWISE)) {
-            return false;
+            return Otherwise.UNSAID;
         }
-        require(isLevel, "'otherwise' needs \"aggregate\": \"level\"");
         String word = text(json, OTHERWISE);
         require(word.equals("end") || word.equals("ignore"), "'otherwise' must be \"end\" or \"ignore\"");
-        return word.equals("end");
+        require(isLevel || word.equals("ignore"), "'otherwise' needs \"aggregate\": \"level\" to be \"end\"");
+        return word.equals("end") ? Otherwise.END : Otherwise.IGNORE;
     }
 
     private static Duration expiry(String text) {

@@ -9,6 +9,7 @@ import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,26 @@ import org.jspecify.annotations.Nullable;
  * {@code scale} multiplies each amount, as a change of unit would.
  */
 public final class StockJob implements Job {
+    /** Hears of each event that no definition of its type takes. It has no part in any total. */
+    @FunctionalInterface
+    public interface Unmatched {
+        /** @param example names the event and what {@code where} found in it. It may be asked only during the call. */
+        void saw(String type, Supplier<String> example);
+    }
+
+    private static final int MOST_FIELDS_NAMED = 4;
+
+    private final Unmatched unmatched;
     private @Nullable BigDecimal scale;
     private Map<String, List<MeterDefinition>> definitions = Map.of();
+
+    public StockJob() {
+        this((type, example) -> {});
+    }
+
+    public StockJob(Unmatched unmatched) {
+        this.unmatched = unmatched;
+    }
 
     @Override
     public void configure(Map<String, String> settings) {
@@ -63,12 +82,33 @@ public final class StockJob implements Job {
     public void process(Event event, Meters meters) {
         List<MeterDefinition> defined = definitions.isEmpty() ? null : definitions.get(event.meter());
         if (defined != null) {
-            Map<String, @Nullable Object> data = event.data();
-            defined.forEach(definition -> definition.addTo(meters, event, data, scale));
+            addByDefinitions(defined, event, meters);
         } else if (scale == null || !event.hasValue()) {
             meters.addAsSent();
         } else {
             meters.add(event.value().multiply(scale));
         }
+    }
+
+    private void addByDefinitions(List<MeterDefinition> defined, Event event, Meters meters) {
+        Map<String, @Nullable Object> data = event.data();
+        boolean added = false;
+        boolean expected = true;
+        for (MeterDefinition definition : defined) {
+            added |= definition.addTo(meters, event, data, scale);
+            expected &= definition.otherwise() != MeterDefinition.Otherwise.UNSAID;
+        }
+        if (!added && !expected) {
+            unmatched.saw(event.meter(), () -> describe(event, data, defined));
+        }
+    }
+
+    private static String describe(Event event, Map<String, ?> data, List<MeterDefinition> defined) {
+        String found = defined.stream()
+                .flatMap(definition -> definition.describeTested(event, data))
+                .distinct()
+                .limit(MOST_FIELDS_NAMED)
+                .collect(Collectors.joining(" and "));
+        return "'%s' of the tenant '%s' at %s, whose %s".formatted(event.id(), event.tenant(), event.time(), found);
     }
 }

@@ -42,10 +42,12 @@ public final class SideWorkers {
     private final Settings settings;
     private final ClusterLink link;
     private final LateUses lateUses;
+    private final UnmatchedEvents unmatched;
     private final Executor starter;
     private final Map<Build, Shared> running = new HashMap<>();
 
-    SideWorkers(Settings settings, ClusterLink link, LateUses lateUses, Executor starter) {
+    SideWorkers(Settings settings, ClusterLink link, LateUses lateUses, UnmatchedEvents unmatched, Executor starter) {
+        this.unmatched = unmatched;
         this.lateUses = lateUses;
         this.settings = settings;
         this.link = link;
@@ -87,11 +89,17 @@ public final class SideWorkers {
         return jar.thenApplyAsync(
                 path -> {
                     try {
-                        return new WorkerProcess("side", settings, build, path, error -> {
-                            if (!build.id().equals(TRIAL_ID)) {
-                                lateUses.add(build, error);
-                            }
-                        });
+                        return new WorkerProcess(
+                                "side",
+                                settings,
+                                build,
+                                path,
+                                error -> {
+                                    if (!build.id().equals(TRIAL_ID)) {
+                                        lateUses.add(build, error);
+                                    }
+                                },
+                                unmatched);
                     } catch (IOException e) {
                         throw new UncheckedIOException(e);
                     }

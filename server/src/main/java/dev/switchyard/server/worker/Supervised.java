@@ -35,6 +35,7 @@ final class Supervised implements LaneWorker {
     private final Settings settings;
     private final ClusterLink link;
     private final LateUses lateUses;
+    private final UnmatchedEvents unmatched;
     private final Runnable onChange;
     private @Nullable CompletableFuture<Path> jar;
     private long startedMs;
@@ -52,7 +53,15 @@ final class Supervised implements LaneWorker {
     private volatile WorkerReport.@Nullable Stuck failedStart;
     private final AtomicInteger crashes = new AtomicInteger();
 
-    Supervised(Lane lane, Build build, Settings settings, ClusterLink link, LateUses lateUses, Runnable onChange) {
+    Supervised(
+            Lane lane,
+            Build build,
+            Settings settings,
+            ClusterLink link,
+            LateUses lateUses,
+            UnmatchedEvents unmatched,
+            Runnable onChange) {
+        this.unmatched = unmatched;
         this.lateUses = lateUses;
         this.lane = lane;
         this.build = build;
@@ -161,7 +170,8 @@ final class Supervised implements LaneWorker {
                     settings,
                     build,
                     jar == null ? null : jar.join(),
-                    error -> lateUses.add(build, error));
+                    error -> lateUses.add(build, error),
+                    unmatched);
             if (pauseMs >= STUCK_PAUSE_MS) {
                 started.keepsDying();
             }

@@ -59,6 +59,7 @@ public final class WorkerProcess implements Worker, AutoCloseable {
     private final Settings settings;
     private final Build build;
     private final Consumer<String> onLateUse;
+    private final UnmatchedEvents unmatched;
     private final Process process;
     private final Pipe pipe;
     /** Bounded by the credit of each run. */
@@ -81,9 +82,16 @@ public final class WorkerProcess implements Worker, AutoCloseable {
     private volatile @Nullable String causeOfDeath;
 
     /** @param onLateUse is told the error, and then the process is ended */
-    public WorkerProcess(String name, Settings settings, Build build, @Nullable Path jar, Consumer<String> onLateUse)
+    WorkerProcess(
+            String name,
+            Settings settings,
+            Build build,
+            @Nullable Path jar,
+            Consumer<String> onLateUse,
+            UnmatchedEvents unmatched)
             throws IOException {
         this.onLateUse = onLateUse;
+        this.unmatched = unmatched;
         this.settings = settings;
         this.build = build;
         process = ChildProcesses.start(WorkerLaunch.of(name, build));
@@ -317,6 +325,10 @@ public final class WorkerProcess implements Worker, AutoCloseable {
                 usedLate = true;
                 lastWords = error;
                 onLateUse.accept(error);
+            }
+            case UNMATCHED -> {
+                Decoder body = new Decoder(message.body());
+                unmatched.note(build.id(), body.getString(), body.getString());
             }
             case BEAT -> busyShare = message.number() / 1000.0;
             case STUCK -> end(message.attempt(), WorkerMessages.decodeStuck(message.body()));

@@ -26,6 +26,7 @@ public final class Workers implements AutoCloseable {
 
     private final Settings settings;
     private final LateUses lateUses;
+    private final UnmatchedEvents unmatched = new UnmatchedEvents(Loop::nowMs);
     private final Loop loop = new Loop("workers");
     private final Map<Lane, LaneWorker> lanes = new ConcurrentHashMap<>();
     private final Map<Lane, Long> shadowsWantedAtMs = new ConcurrentHashMap<>();
@@ -43,7 +44,7 @@ public final class Workers implements AutoCloseable {
     }
 
     public SideWorkers side(ClusterLink link, Executor starter) {
-        SideWorkers side = new SideWorkers(settings, link, lateUses, starter);
+        SideWorkers side = new SideWorkers(settings, link, lateUses, unmatched, starter);
         loop.every(1000, side::watch);
         return side;
     }
@@ -97,6 +98,11 @@ public final class Workers implements AutoCloseable {
                 .toList();
     }
 
+    /** For the status, each as words that can follow the node's name. */
+    public List<String> warnings() {
+        return unmatched.report();
+    }
+
     /** By build, the errors of the late uses that this node has seen and control has yet to record. */
     public Map<String, String> unrecordedLateUses() {
         return lateUses.unrecorded();
@@ -114,7 +120,8 @@ public final class Workers implements AutoCloseable {
             }
         });
         builds.forEach((version, build) -> {
-            Function<Lane, Supervised> apart = lane -> new Supervised(lane, build, settings, link, lateUses, onChange);
+            Function<Lane, Supervised> apart =
+                    lane -> new Supervised(lane, build, settings, link, lateUses, unmatched, onChange);
             Supervised owner = keepOwner(Lane.owner(version), build, apart, nowMs);
             for (Lane lane : shadowsWantedAtMs.keySet()) {
                 if (lane.version().equals(version)) {

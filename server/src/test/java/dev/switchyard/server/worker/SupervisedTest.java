@@ -114,6 +114,7 @@ class SupervisedTest {
                 settings,
                 unused,
                 new LateUses(data),
+                new UnmatchedEvents(() -> 0),
                 ready::release);
     }
 }

@@ -85,7 +85,8 @@ class WorkersTest {
                 new LogEntry(0, new PartitionEntry.Barrier(0).encode()),
                 tick(1, new Advance(0, 0, List.of(Epoch.first("v1")), new long[] {1_800_000_000})));
         BlockingQueue<Commit> commits = new LinkedBlockingQueue<>();
-        try (WorkerProcess worker = new WorkerProcess("test", settings, build, null, late -> {})) {
+        try (WorkerProcess worker =
+                new WorkerProcess("test", settings, build, null, late -> {}, new UnmatchedEvents(() -> 0))) {
             worker.ready().join();
             worker.open(new Task(OWNER, 0, 0, 1, null), Checkpoint.START, new Commits(commits));
             worker.open(new Task(SHADOW, 0, 0, 2, null), Checkpoint.START, new Commits(commits));

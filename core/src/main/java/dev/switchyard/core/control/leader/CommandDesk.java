@@ -11,6 +11,8 @@ import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.core.worker.MeterDefinitions;
+import dev.switchyard.protocol.ClusterVersion;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,6 +78,9 @@ final class CommandDesk {
         Open again = open.get(request.id());
         if (invalid != null) {
             reply.accept(invalid);
+        } else if (isAheadOfCluster(request.command())) {
+            reply.accept(
+                    Outcome.refused("only a level may have 'otherwise' until you run `switchyard upgrade finalize`"));
         } else if (again != null) {
             again.reply = again.reply.andThen(reply);
         } else if (open.size() >= MAX_OPEN && state.answer(request.id()) == null) {
@@ -87,6 +92,15 @@ final class CommandDesk {
             open.put(request.id(), command);
             submit(command);
         }
+    }
+
+    /** Until then, a node may step back to a release whose worker could not load the build. */
+    private boolean isAheadOfCluster(Command command) {
+        boolean needsThird = command instanceof Command.Deploy deploy
+                ? MeterDefinitions.needThirdVersion(deploy.jarSha256(), deploy.settings())
+                : command instanceof Command.Patch patch
+                        && MeterDefinitions.needThirdVersion(patch.jarSha256(), patch.settings());
+        return needsThird && state.timeline().routing().clusterVersion() < ClusterVersion.THIRD;
     }
 
     void applied(Change.Order order, long nowMs) {

@@ -8,6 +8,7 @@ import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Release;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +58,17 @@ class ClusterVersionTest {
         founded.down.clear();
         founded.run(3);
         assertThat(founded.status().clusterVersion()).isEqualTo(lateS == 10 ? NEXT : ClusterVersion.FIRST);
+    }
+
+    @Test
+    void aSumMaySayOtherwiseOnlyOnceNoNodeCanStepBackToAWorkerThatRefusesIt() {
+        Rig old = foundedBy(List.of(ClusterVersion.SECOND, ClusterVersion.SECOND, ClusterVersion.SECOND));
+        Map<String, String> settings = Map.of("meters", """
+                [{"name": "paid", "type": "call", "where": {"tier": "paid"}, "otherwise": "ignore"}]""");
+
+        assertThat(old.refused(new Command.Deploy("v2", null, settings))).contains("upgrade finalize");
+        assertThat(old.refused(new Command.Patch("v1", null, settings, null))).contains("upgrade finalize");
+        rig.done(new Command.Deploy("v2", null, settings));
     }
 
     @Test
