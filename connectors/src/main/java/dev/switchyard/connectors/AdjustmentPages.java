@@ -30,8 +30,9 @@ public final class AdjustmentPages {
     /** Likewise, up to a position. */
     public static void read(
             ClusterApi api, long after, long through, @Nullable String tenant, Consumer<Adjustments> consumer) {
+        String cursor = String.valueOf(after);
         for (long position = after; position < through; ) {
-            Adjustments page = api.adjustments(position, tenant, PAGE, Duration.ZERO);
+            Adjustments page = api.adjustments(cursor, tenant, PAGE, Duration.ZERO);
             if (page.next() <= position) {
                 return;
             }
@@ -41,6 +42,7 @@ public final class AdjustmentPages {
                             .toList(),
                     Math.min(page.next(), through)));
             position = page.next();
+            cursor = page.cursor();
         }
     }
 }

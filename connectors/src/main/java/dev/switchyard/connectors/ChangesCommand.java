@@ -14,8 +14,8 @@ import picocli.CommandLine.Option;
 
 @Command(name = "changes", description = "List the windows that turned final, were amended or were sealed.")
 public final class ChangesCommand implements Subcommand {
-    @Option(names = "--after", paramLabel = "POSITION", description = "Go on after this position in the feed.")
-    private long after;
+    @Option(names = "--after", paramLabel = "CURSOR", description = "Go on after this cursor, from an earlier run.")
+    private String after = "0";
 
     @Option(names = "--follow", description = "Keep waiting for more. With --json, print one change a line.")
     private boolean follow;
@@ -31,10 +31,11 @@ public final class ChangesCommand implements Subcommand {
         Feed feed = new Feed(cluster.api(), follow, Duration.ZERO);
         if (out.json() && !follow) {
             List<Changes.Change> changes = new ArrayList<>();
-            long next = feed.read(after, changes::add);
-            return out.result(new Changes(changes, next), "");
+            Changes last = feed.read(after, changes::add);
+            return out.result(new Changes(changes, last.next(), last.cursor()), "");
         }
-        out.note("No more changes. Go on with --after " + feed.read(after, this::print) + ".");
+        out.note("No more changes. Go on with --after "
+                + feed.read(after, this::print).cursor() + ".");
         return 0;
     }
 
@@ -43,7 +44,7 @@ public final class ChangesCommand implements Subcommand {
                 change,
                 "%s  %s  version %s  %s  as of %s"
                         .formatted(
-                                change.position(),
+                                change.cursor(),
                                 change.window(),
                                 change.version(),
                                 change.sealed() ? "sealed" : "final",

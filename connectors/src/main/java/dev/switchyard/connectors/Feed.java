@@ -25,22 +25,23 @@ public final class Feed {
     }
 
     /**
-     * Hands over each change after a position, in order, and again if the consumer meets an outage. Unless it follows,
-     * it returns the position to go on from, once every change made before this call has been handed over.
+     * Hands over each change after a cursor, in order, and again if the consumer meets an outage. Unless it follows,
+     * it returns the last page, whose cursor is the one to go on from, once every change made before this call has been handed over.
      */
-    public long read(long after, Consumer<Changes.Change> consumer) throws InterruptedException {
-        long position = after;
+    public Changes read(String after, Consumer<Changes.Change> consumer) throws InterruptedException {
+        String cursor = after;
         while (true) {
             try {
-                Changes page = api.changes(position, PAGE, follow ? LONG_POLL : Duration.ZERO);
+                Changes page = api.changes(cursor, PAGE, follow ? LONG_POLL : Duration.ZERO);
                 for (Changes.Change change : page.changes()) {
                     consumer.accept(change);
-                    position = change.position();
+                    cursor = change.cursor();
                 }
+                cursor = page.cursor();
                 outage.end();
                 if (page.changes().size() < PAGE) {
                     if (!follow) {
-                        return position;
+                        return page;
                     }
                     Thread.sleep(interval.toMillis());
                 }

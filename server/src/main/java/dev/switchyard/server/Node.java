@@ -15,6 +15,7 @@ import dev.switchyard.server.api.TrailedRoutes;
 import dev.switchyard.server.api.reads.AdjustedRowsRoute;
 import dev.switchyard.server.api.reads.AdjustmentsRoute;
 import dev.switchyard.server.api.reads.AmbiguousKeys;
+import dev.switchyard.server.api.reads.FeedCursors;
 import dev.switchyard.server.api.reads.ReadServices;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.archive.ArchiveReplays;
@@ -290,12 +291,17 @@ public final class Node implements AutoCloseable {
         DiskLevelCheckpoints levels = new DiskLevelCheckpoints(config.data().resolve("level-checkpoints"));
         RowReads reads = keep(new RowReads(new ReadServices(
                 ledger, settings, levels, replyFiles, budget.account(MemoryBudget.Use.REPLIES), ambiguousKeys)));
+        FeedCursors cursors = new FeedCursors(
+                config.charter().clusterId(),
+                () -> control.timeline().routing().clusterVersion(),
+                ledger::pastUnlessAwaited);
         HttpApi.Services services = new HttpApi.Services(
                 config.self().name(),
                 settings,
                 control,
                 ledger,
                 reads,
+                cursors,
                 ingest.gateway(),
                 turnstile,
                 ingest.refusals()::keepInvalid,
@@ -304,7 +310,7 @@ public final class Node implements AutoCloseable {
                 metrics,
                 budget);
         List<Route> routes = new ArrayList<>(List.of(audits.route()));
-        routes.add(AdjustmentsRoute.of(ledger.adjustments(), readers.prompt()));
+        routes.add(AdjustmentsRoute.of(ledger.adjustments(), cursors, readers.prompt()));
         routes.add(BacklogRoute.of(ledger, caller, readers.prompt()));
         routes.addAll(keep(new RestateRoute(settings, control, control::seenLogTimeS, ledger, caller, readers.bulk()))
                 .routes());

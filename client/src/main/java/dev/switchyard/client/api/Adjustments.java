@@ -10,9 +10,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * A page of adjustments, in order of position.
  *
- * @param next the position to ask after for the next page
+ * @param next the last position that it covers
+ * @param cursor as in {@link Changes}
  */
-public record Adjustments(List<Adjustment> adjustments, long next) {
+public record Adjustments(List<Adjustment> adjustments, long next, String cursor) {
+    public Adjustments {
+        cursor = Changes.cursorOr(cursor, next);
+    }
+
+    public Adjustments(List<Adjustment> adjustments, long next) {
+        this(adjustments, next, String.valueOf(next));
+    }
+
     /**
      * A difference to one window's row. It never changes, and a restored cluster has it at the same position.
      *

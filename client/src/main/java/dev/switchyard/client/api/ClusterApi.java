@@ -169,9 +169,18 @@ public final class ClusterApi {
                 body -> UsageParts.first(body, enoughRows));
     }
 
-    /** Waits up to {@code wait} if there are no changes after the position. */
+    /** For a reader that makes sure by itself that the position is this cluster's. */
     public Changes changes(long afterPosition, int limit, Duration wait) {
-        String query = "?after=" + afterPosition + "&limit=" + limit + "&wait=" + wait.toMillis() + "ms";
+        return changes(String.valueOf(afterPosition), limit, wait);
+    }
+
+    /**
+     * Waits up to {@code wait} if there are no more changes. Another cluster's cursor is refused with status 409.
+     *
+     * @param afterCursor {@code "0"} for the first page
+     */
+    public Changes changes(String afterCursor, int limit, Duration wait) {
+        String query = "?after=" + escape(afterCursor) + "&limit=" + limit + "&wait=" + wait.toMillis() + "ms";
         return read("/v1/changes" + query, wait, body -> Json.MAPPER.readValue(body, Changes.class));
     }
 
@@ -187,9 +196,14 @@ public final class ClusterApi {
                 .asInt();
     }
 
-    /** Waits up to {@code wait} if there are no adjustments after the position. A null tenant means all. */
+    /** For a reader that makes sure by itself that the position is this cluster's. */
     public Adjustments adjustments(long afterPosition, @Nullable String tenant, int limit, Duration wait) {
-        String query = "?after=" + afterPosition + "&limit=" + limit + "&wait=" + wait.toMillis() + "ms"
+        return adjustments(String.valueOf(afterPosition), tenant, limit, wait);
+    }
+
+    /** As {@link #changes(String, int, Duration)}. A null tenant means all. */
+    public Adjustments adjustments(String afterCursor, @Nullable String tenant, int limit, Duration wait) {
+        String query = "?after=" + escape(afterCursor) + "&limit=" + limit + "&wait=" + wait.toMillis() + "ms"
                 + (tenant == null ? "" : "&tenant=" + escape(tenant));
         return read("/v1/adjustments" + query, wait, body -> Json.MAPPER.readValue(body, Adjustments.class));
     }

@@ -4,6 +4,7 @@ import dev.switchyard.core.control.Command;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.api.events.EventsRoute;
 import dev.switchyard.server.api.events.NodeNames;
+import dev.switchyard.server.api.reads.FeedCursors;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.api.reads.UsageRoute;
 import dev.switchyard.server.api.reads.WindowRoutes;
@@ -46,6 +47,7 @@ public final class HttpApi implements AutoCloseable {
             ClusterLink link,
             LedgerClient ledger,
             RowReads reads,
+            FeedCursors cursors,
             Gateway gateway,
             Turnstile turnstile,
             InvalidEvents invalid,
@@ -78,7 +80,7 @@ public final class HttpApi implements AutoCloseable {
         routes.add(new UndecodableRoute(node).route());
         routes.addAll(new WindowRoutes(node.ledger(), node.settings(), renderers, node.reads()).routes());
         routes.addAll(new UsageRoute(node.settings(), node.ledger(), node.reads(), node.link()::timeline).routes());
-        routes.addAll(new LedgerRoutes(node.ledger(), node.link(), renderers.prompt()).routes());
+        routes.addAll(new LedgerRoutes(node.ledger(), node.link(), node.cursors(), renderers.prompt()).routes());
         KnownTenants tenants = new KnownTenants(
                 node.ledger(), node.settings(), () -> node.link().timeline().timeS());
         routes.addAll(new ControlRoutes(node.control(), tenants, node.keyCheck(), renderers.prompt()).routes());

@@ -6,6 +6,7 @@ import dev.switchyard.core.ledger.reply.WindowHeader;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.GuardTerms;
 import dev.switchyard.protocol.Durations;
+import dev.switchyard.server.api.reads.FeedCursors;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.http.Access;
 import dev.switchyard.server.http.PageTurns;
@@ -31,19 +32,28 @@ final class LedgerRoutes {
 
     private final LedgerClient ledger;
     private final ClusterLink link;
+    private final FeedCursors cursors;
     private final Executor renderers;
     private final PageTurns turns = new PageTurns();
 
-    private record Changes(List<Change> changes, long next) {}
+    private record Changes(List<Change> changes, long next, String cursor) {}
 
     private record Change(
-            long position, String size, Instant start, long version, boolean sealed, Instant asOf, long epoch) {}
+            long position,
+            String cursor,
+            String size,
+            Instant start,
+            long version,
+            boolean sealed,
+            Instant asOf,
+            long epoch) {}
 
     private record Overview(Instant logTime, List<RecentWindow> windows, List<Epoch> epochs) {}
 
     private record RecentWindow(String size, Instant start, String status, long version, boolean sealed, long epoch) {}
 
-    LedgerRoutes(LedgerClient ledger, ClusterLink link, Executor renderers) {
+    LedgerRoutes(LedgerClient ledger, ClusterLink link, FeedCursors cursors, Executor renderers) {
+        this.cursors = cursors;
         this.ledger = ledger;
         this.link = link;
         this.renderers = renderers;
@@ -61,30 +71,36 @@ final class LedgerRoutes {
     }
 
     private CompletableFuture<Response> changes(Request request) {
-        long after = request.number("after", 0, Long.MAX_VALUE, 0);
         int limit = (int) request.number("limit", 1, 10_000, USUAL_CHANGES);
-        return limit <= USUAL_CHANGES
-                ? changes(after, limit, request.waitTime())
-                : turns.afterNews(
-                        request, wait -> ledger.changes(after, 1, wait), () -> changes(after, limit, Duration.ZERO));
+        return cursors.start(request.optional("after"))
+                .thenCompose(start -> limit <= USUAL_CHANGES
+                        ? changes(start, limit, request.waitTime())
+                        : turns.afterNews(
+                                request,
+                                wait -> ledger.changes(start.position(), 1, wait),
+                                () -> changes(start, limit, Duration.ZERO)));
     }
 
-    private CompletableFuture<Response> changes(long after, int limit, Duration wait) {
-        return ledger.changes(after, limit, wait)
+    private CompletableFuture<Response> changes(FeedCursors.Start start, int limit, Duration wait) {
+        return ledger.changes(start.position(), limit, wait)
                 .thenApplyAsync(
                         headers -> {
                             long next = headers.isEmpty()
-                                    ? after
+                                    ? start.position()
                                     : headers.get(headers.size() - 1).position();
-                            return Response.json(new Changes(
-                                    headers.stream().map(LedgerRoutes::change).toList(), next));
+                            List<Change> changes = headers.stream()
+                                    .map(header -> change(header, start))
+                                    .toList();
+                            return Response.json(
+                                    new Changes(changes, next, start.cursors().apply(next)));
                         },
                         renderers);
     }
 
-    private static Change change(WindowHeader header) {
+    private static Change change(WindowHeader header, FeedCursors.Start start) {
         return new Change(
                 header.position(),
+                start.cursors().apply(header.position()),
                 Durations.format(header.window().sizeS()),
                 Instant.ofEpochSecond(header.window().startS()),
                 header.version(),

@@ -184,6 +184,11 @@ public final class RemoteLedger implements LedgerClient {
         return adjustments().standing(query);
     }
 
+    /** Without this cluster's corrections. It is empty while a restore is awaited. */
+    public CompletableFuture<Optional<History>> pastUnlessAwaited() {
+        return backups().history();
+    }
+
     @Override
     public CompletableFuture<History> history() {
         return backups()

@@ -17,6 +17,7 @@ import dev.switchyard.protocol.Window;
 import dev.switchyard.server.archive.RestoreRoutes;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.http.Access;
+import dev.switchyard.server.http.ClusterMark;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.ReadLimiter;
 import dev.switchyard.server.http.Request;
@@ -40,6 +41,7 @@ public final class TenantEventsRoute {
     private static final int ENOUGH_BYTES = 1 << 20;
 
     private final Charter charter;
+    private final ClusterMark mark;
     private final ClusterLink link;
     private final RemoteLedger ledger;
     private final GroupCaller caller;
@@ -50,6 +52,7 @@ public final class TenantEventsRoute {
 
     public TenantEventsRoute(Charter charter, ClusterLink link, RemoteLedger ledger, GroupCaller caller) {
         this.charter = charter;
+        mark = ClusterMark.of(charter.clusterId());
         this.link = link;
         this.ledger = ledger;
         this.caller = caller;
@@ -77,7 +80,7 @@ public final class TenantEventsRoute {
         RestoreRoutes.requireEnded(link);
         Listing listing = new Listing(query, (int) request.number("limit", 1, 10_000, 1_000));
         String after = request.optional("after");
-        EventCursor cursor = after == null ? null : EventCursor.parse(after);
+        EventCursor cursor = after == null ? null : EventCursor.parse(mark.requireOwn(after));
         if (after != null && (cursor == null || cursor.log() >= listing.logs)) {
             throw Problem.badRequest("'after' must be the 'next' of an earlier page");
         }
@@ -187,7 +190,12 @@ public final class TenantEventsRoute {
                 if (next != null && count < limit && body.size() < ENOUGH_BYTES && caller.nowMs() < untilMs) {
                     return goOn(next);
                 }
-                body.putUtf8(next == null ? "]}" : "],\"next\":\"" + next + "\"}");
+                body.putUtf8(
+                        next == null
+                                ? "]}"
+                                : "],\"next\":\""
+                                        + mark.after(
+                                                next, link.timeline().routing().clusterVersion()) + "\"}");
                 return CompletableFuture.completedFuture(Response.of(200, Response.JSON, body.bytes()));
             });
         }

@@ -14,10 +14,12 @@ import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.server.api.reads.AmbiguousKeys;
+import dev.switchyard.server.api.reads.FeedCursors;
 import dev.switchyard.server.api.reads.ReadServices;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.control.ClusterLink;
@@ -63,6 +65,8 @@ final class FakeNode implements AutoCloseable {
             files,
             memory.account(MemoryBudget.Use.REPLIES),
             ambiguousKeys));
+    final FeedCursors cursors = new FeedCursors(
+            "id", () -> ClusterVersion.NEWEST, () -> CompletableFuture.completedFuture(Optional.empty()));
     final Turnstile turnstile = new Turnstile(64 << 20, () -> Pressure.NONE);
     final int port;
     final SenderLoops senders = new SenderLoops(0);
@@ -89,6 +93,7 @@ final class FakeNode implements AutoCloseable {
                 fake(ClusterLink.class),
                 fake(LedgerClient.class),
                 reads,
+                cursors,
                 fake(Gateway.class),
                 turnstile,
                 (events, dropped) -> CompletableFuture.completedFuture(null),

@@ -96,7 +96,7 @@ class ReadTurnsTest {
         RemoteLedger ledger = new RemoteLedger(FakeNode.SETTINGS, caller, node.reads.renderers());
 
         List<CompletableFuture<Response>> replies =
-                burst(AdjustmentsRoute.of(ledger.adjustments(), Runnable::run), Map.of());
+                burst(AdjustmentsRoute.of(ledger.adjustments(), node.cursors, Runnable::run), Map.of());
 
         assertThat(fetches).hasValue(2);
         adjustments.complete(Json.encode(new AdjustmentView.Page(List.of(), 0)));

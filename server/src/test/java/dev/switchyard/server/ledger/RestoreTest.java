@@ -55,15 +55,18 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
+import dev.switchyard.server.api.reads.FeedCursors;
 import dev.switchyard.storage.RocksSealedStore;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +76,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backup and restore between ledgers that the test drives entry by entry. */
 class RestoreTest {
@@ -847,15 +849,29 @@ class RestoreTest {
     }
 
     @Test
-    @ExpectedToFail(value = "there are only 131,072 ranges of positions", withExceptions = AssertionError.class)
-    void aClusterRefusesAnEarlierFoundingsPositionWheneverThatWas() throws IOException {
-        long earlier = withOwnPositions(HOUR_S).state.reads().position();
+    void aClusterRefusesAnEarlierFoundingsCursorWheneverThatWas() throws IOException {
+        LedgerReads earlier = withOwnPositions(HOUR_S).state.reads();
         Ledger later = withOwnPositions(HOUR_S + 131_072);
         later.runUntil(later.state.timeS() + 7200);
+        String cursor = startIn(earlier, "0").join().cursors().apply(earlier.position());
 
-        assertThat(later.state.reads().isForeign(earlier, later.state.reads().position()))
-                .as("%d is refused", earlier)
-                .isTrue();
+        assertThat(later.state
+                        .reads()
+                        .isForeign(earlier.position(), later.state.reads().position()))
+                .as("the two foundings share their range of positions")
+                .isFalse();
+        assertThat(startIn(earlier, cursor).join().position()).isEqualTo(earlier.position());
+        assertThat(startIn(later.state.reads(), cursor))
+                .failsWithin(Duration.ZERO)
+                .withThrowableThat()
+                .withMessageContaining("an earlier founding");
+    }
+
+    /** Every founding here is from one charter. */
+    private static CompletableFuture<FeedCursors.Start> startIn(LedgerReads reads, String cursor) {
+        return new FeedCursors(
+                        "id", () -> ClusterVersion.NEWEST, () -> CompletableFuture.completedFuture(reads.history()))
+                .start(cursor);
     }
 
     @Test

@@ -13,8 +13,10 @@ import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ledger.PartlyRestored;
+import dev.switchyard.server.ledger.RemoteAdjustments;
 import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.ledger.Tiling;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -73,7 +75,7 @@ public final class AdjustedRowsRoute {
                     WindowLevelsQuery query = new WindowLevelsQuery(
                             all, rows(request), request.flag("unsealed"), request.flag("incomplete"));
                     WantedLevels wanted = levels(request, all, (int) all.count());
-                    return requireFlawless(query).thenCompose(fit -> reads.answer(request, wanted, () -> query));
+                    return requireOwnBound(request).thenCompose(own -> requireFlawless(query)).thenCompose(fit -> reads.answer(request, wanted, () -> query));
                 })
                 .withQuery("tenant", "buckets", "windows", "unsealed", "incomplete", "through", "restatements");
     }
@@ -83,6 +85,21 @@ public final class AdjustedRowsRoute {
                 ? CompletableFuture.completedFuture(null)
                 : ledger.invoiceStanding(new InvoiceStanding.Query(query.rows().tenant(), query.runs()))
                         .thenAccept(UsageTotals::requireFlawless);
+    }
+
+    /** Another cluster's position would leave out all adjustments that this one numbers higher. One past the newest leaves out none. */
+    private CompletableFuture<?> requireOwnBound(Request request) {
+        long through = request.number("through", 0, Long.MAX_VALUE, 0);
+        if (through == 0) {
+            return CompletableFuture.completedFuture(null);
+        }
+        RemoteAdjustments adjustments = ledger.adjustments();
+        return adjustments
+                .page(through, null, 1, Duration.ZERO)
+                .thenAccept(own -> {})
+                .exceptionallyCompose(failure -> adjustments.cut().thenCompose(cut -> through >= cut.newest()
+                        ? CompletableFuture.completedFuture(null)
+                        : CompletableFuture.failedFuture(failure)));
     }
 
     private static WantedLevels levels(Request request, WindowRun all, int cells) {
@@ -119,9 +136,9 @@ public final class AdjustedRowsRoute {
         long throughPosition = request.number("through", 0, Long.MAX_VALUE, Long.MAX_VALUE);
         WantedLevels levels = request.flag("without_levels") ? null : levels(request, all, 1);
         boolean incomplete = request.flag("incomplete");
-        CompletableFuture<Tiling> tiled = incomplete
+        CompletableFuture<Tiling> tiled = requireOwnBound(request).thenCompose(own -> incomplete
                 ? partlyRestored.tile(List.of(all))
-                : CompletableFuture.completedFuture(Tiling.of(List.of(all)));
+                : CompletableFuture.completedFuture(Tiling.of(List.of(all))));
         return tiled.thenCompose(tiling -> reads.answer(
                 request,
                 levels,

@@ -6,6 +6,7 @@ import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.core.refusal.RefusalList;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.server.control.ClusterLink;
+import dev.switchyard.server.http.ClusterMark;
 import dev.switchyard.server.ingest.refused.RefusalPage.Entry;
 import java.util.HexFormat;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class RefusalListing {
 
     private final RemoteLists remote;
     private final ClusterLink link;
+    private final ClusterMark mark;
     private final IntSupplier logs;
     private final OldLists oldLists;
     private final LongSupplier invalidSkippedHere;
@@ -56,11 +58,13 @@ public final class RefusalListing {
     RefusalListing(
             RemoteLists remote,
             ClusterLink link,
+            ClusterMark mark,
             IntSupplier logs,
             OldLists oldLists,
             LongSupplier invalidSkippedHere) {
         this.remote = remote;
         this.link = link;
+        this.mark = mark;
         this.logs = logs;
         this.oldLists = oldLists;
         this.invalidSkippedHere = invalidSkippedHere;
@@ -138,14 +142,15 @@ public final class RefusalListing {
                         : CompletableFuture.completedFuture(page));
     }
 
-    private static byte @Nullable [] cursor(@Nullable String after) {
+    private byte @Nullable [] cursor(@Nullable String marked) {
+        String after = marked == null ? null : mark.requireOwn(marked);
         if (after != null && !after.matches("\\p{XDigit}{" + 2 * RefusalKeys.LENGTH + "}")) {
             throw new IllegalArgumentException("'after' must be the 'next' of an earlier page");
         }
         return after == null ? null : HexFormat.of().parseHex(after);
     }
 
-    private static Merged merge(List<RefusalPage> pages, int limit, Set<String> missing) {
+    private Merged merge(List<RefusalPage> pages, int limit, Set<String> missing) {
         NavigableMap<byte[], Listed> merged = new TreeMap<>(RefusalKeys.ORDER);
         for (int log = 0; log < pages.size(); log++) {
             for (Entry entry : pages.get(log).entries()) {
@@ -163,7 +168,10 @@ public final class RefusalListing {
                 open.size() > limit ? Optional.of(open.get(limit - 1).key()) : completeTo;
         return new Merged(
                 open.stream().limit(limit).toList(),
-                next.map(HexFormat.of()::formatHex).orElse(null),
+                next.map(key -> mark.after(
+                                HexFormat.of().formatHex(key),
+                                link.timeline().routing().clusterVersion()))
+                        .orElse(null),
                 pages.stream().mapToLong(RefusalPage::dropped).sum(),
                 List.copyOf(missing));
     }

@@ -13,6 +13,7 @@ import dev.switchyard.protocol.cloudevents.InvalidEvent;
 import dev.switchyard.routing.PartitionIngress;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
+import dev.switchyard.server.http.ClusterMark;
 import dev.switchyard.transport.GroupCaller;
 import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.RpcRegistry;
@@ -63,7 +64,8 @@ public final class Refusals implements AutoCloseable {
         remote = new RemoteLists(caller);
         service = new ListService(led);
         oldLists = new OldLists(config, peers, link::members, remote, logs);
-        listing = new RefusalListing(remote, link, logs, oldLists, skipped::get);
+        listing = new RefusalListing(
+                remote, link, ClusterMark.of(config.charter().clusterId()), logs, oldLists, skipped::get);
     }
 
     public void serve(RpcRegistry peerPort) {
