@@ -33,6 +33,11 @@ final class Bootstrap {
         String text = url.strip();
         try {
             URI uri = new URI(text.contains("://") ? text : "http://" + text).parseServerAuthority();
+            if (!uri.getRawPath().matches("/*")) {
+                throw new IllegalArgumentException(
+                        "'" + url + "' has a path, but this client does not speak HTTP, so it"
+                                + " cannot go through a proxy's route; give a node's own address, as in http://127.0.0.1:7400");
+            }
             if (uri.getHost() != null && uri.getPort() > 0 && uri.getPort() < 65_535) {
                 return uri.getHost() + ":" + (uri.getPort() + 1);
             }

@@ -2,6 +2,7 @@ package dev.switchyard.client;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -18,6 +19,13 @@ class ClientBuilderTest {
     @CsvSource({"256, 64", "512, 64", "1024, 128", "2048, 256", "65536, 256"})
     void theDefaultMemoryGrowsWithTheHeapWithinBounds(long heapMib, long memoryMib) {
         assertThat(ClientBuilder.defaultMemoryBytes(heapMib << 20)).isEqualTo(memoryMib << 20);
+    }
+
+    @Test
+    void aUrlWithAPathIsRefusedButASlashIsNot() {
+        assertThatThrownBy(() -> SwitchyardClient.builder().url("https://127.0.0.1:8443/staging"))
+                .hasMessageContaining("has a path");
+        assertThat(Bootstrap.clientAddress("http://127.0.0.1:7400/")).isEqualTo("127.0.0.1:7401");
     }
 
     @Test

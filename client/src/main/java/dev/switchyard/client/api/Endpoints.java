@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * How to reach a cluster over HTTP.
  *
- * @param urls of one or more nodes, such as {@code http://127.0.0.1:7400}
+ * @param urls of one or more nodes, such as {@code http://127.0.0.1:7400}. A path, as of a proxy, comes before that of each call.
  * @param caFile the PEM certificates to trust; null for the JDK's own
  */
 public record Endpoints(

@@ -120,7 +120,7 @@ final class HttpCalls {
     }
 
     private <T> T sendTo(URI url, Call call, BodyReader<T> reader) throws InterruptedException {
-        HttpRequest.Builder request = HttpRequest.newBuilder(url.resolve(call.path()))
+        HttpRequest.Builder request = HttpRequest.newBuilder(below(url, call.path()))
                 .timeout(call.large() ? call.timeout().plus(LARGE_REPLY_WAIT) : call.timeout())
                 .header("User-Agent", "switchyard/" + Release.THIS.number())
                 .header("Authorization", "Bearer " + endpoints.token());
@@ -148,12 +148,17 @@ final class HttpCalls {
         }
     }
 
+    /** A proxy may serve several clusters under one host, and tell them apart by the start of the path. */
+    private static URI below(URI url, String path) {
+        return url.resolve(url.getRawPath().replaceFirst("/+$", "") + path);
+    }
+
     /** A node that is frozen from the start is left after {@code timeout}, as with any other call. */
     private HttpResponse<InputStream> sendWhileAlive(URI url, HttpRequest request, Duration timeout)
             throws IOException, InterruptedException {
         Duration half = timeout.dividedBy(2);
         HttpRequest probe =
-                HttpRequest.newBuilder(url.resolve("/healthz")).timeout(half).build();
+                HttpRequest.newBuilder(below(url, "/healthz")).timeout(half).build();
         CompletableFuture<HttpResponse<InputStream>> reply =
                 http.sendAsync(request, HttpResponse.BodyHandlers.ofInputStream());
         try {

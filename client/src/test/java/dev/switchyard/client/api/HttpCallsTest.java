@@ -10,6 +10,7 @@ import java.io.InputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HttpCallsTest {
     private static final Duration LIMIT = Duration.ofSeconds(2);
@@ -57,6 +60,19 @@ class HttpCallsTest {
         });
 
         assertThat(api(LIMIT.multipliedBy(2)).getBytes("/rows")).containsExactly(7);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"'', /rows?a=1", "/, /rows?a=1", "/eu/staging, /eu/staging/rows?a=1", "/a%20b/, /a%20b/rows?a=1"})
+    void aUrlsPathComesBeforeTheCalls(String path, String called) {
+        serve("/", exchange -> {
+            exchange.sendResponseHeaders(200, 0);
+            exchange.getResponseBody().write(exchange.getRequestURI().toString().getBytes(StandardCharsets.UTF_8));
+        });
+        Endpoints behindProxy =
+                new Endpoints(List.of(URI.create(endpoints.urls().get(0) + path)), "token", null);
+
+        assertThat(new ClusterApi(behindProxy).getBytes("/rows?a=1")).asString().isEqualTo(called);
     }
 
     @Test
