@@ -3,7 +3,7 @@
 import { get } from "./api.js";
 import { draw, offer, themeColor } from "./chart.js";
 import { byId, dated, duration, el, moment, note, show, table } from "./dom.js";
-import { meterOf, readableWindows, valueOf } from "./records.js";
+import { isIncomplete, meterOf, readableWindows, valueOf } from "./records.js";
 
 const EVERY_MS = 15_000;
 /** A month of hours. */
@@ -22,7 +22,7 @@ export async function showPeriods(status, tenant) {
   const sizeS = Number(byId("size").value);
   if (last?.tenant === tenant && last.sizeS === sizeS && performance.now() - last.atMs < EVERY_MS) return;
   const asked = (last = { tenant, sizeS, atMs: performance.now() });
-  const soFar = (span) => get(`v1/usage?${new URLSearchParams({ tenant, ...span, so_far: true })}`).catch((error) => ({ error }));
+  const soFar = (span) => get(`v1/usage?${new URLSearchParams({ tenant, ...span, so_far: true, incomplete: true })}`).catch((error) => ({ error }));
   const [day, month, windows] = await Promise.all([
     readPeriod("Today", status.log_time.slice(0, 10), status, soFar),
     readPeriod("This month", status.log_time.slice(0, 7), status, soFar),
@@ -74,5 +74,5 @@ function drawUsage(status, windows, sizeS) {
   const name = offer("usage-meter", [...new Set(shown.flatMap(rowsOf).map(nameOf))].sort());
   const data = shown.map((window) => rowsOf(window).find((row) => nameOf(row) === name)).map((row) => (row ? Number(row.value ?? row.sum) : null));
   draw("usage-chart", "bar", shown.map(({ start }) => dated(start, status.log_time)),
-    name ? [{ label: `each ${duration(sizeS)}, without adjustments`, color: themeColor("accent"), data }] : []);
+    name ? [{ label: `each ${duration(sizeS)}, without adjustments${shown.some(isIncomplete) ? "; some are incomplete" : ""}`, color: themeColor("accent"), data }] : []);
 }

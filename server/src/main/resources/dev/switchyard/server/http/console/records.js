@@ -87,7 +87,7 @@ export async function lookUp(status) {
   try {
     const read = async (tenant) => {
       const [windows, adjustments] = await Promise.all([
-        newestWindows(status, tenant, sizeS, LOOKUP_WINDOWS),
+        readableWindows(status, tenant, sizeS, LOOKUP_WINDOWS),
         adjustmentsOf(tenant, duration(sizeS)),
       ]);
       // The search is costly, so its result is kept for a while. A late event can outdate it.
@@ -103,6 +103,7 @@ export async function lookUp(status) {
     if (asked !== chosen) return;
     show("usage", note(`Tenant “${found.tenant}”`), found.last && lastUsageParts(status, found.last),
       found.last && note("Levels and backfills bill without an event in a window. The usage so far includes them."),
+      found.windows.some(isIncomplete) && el("p.warn", "An incomplete window may lack usage, as after a restore. It shows what this cluster has."),
       usageTable(status, found.windows), adjustmentTable(status, found.adjustments));
     return found.tenant;
   } catch (error) {
@@ -110,16 +111,17 @@ export async function lookUp(status) {
   }
 }
 
+export const isIncomplete = ({ status }) => status === "incomplete";
 const hasUsage = ({ totals }) => totals?.length > 0;
 
 async function newestWindows(status, tenant, sizeS, count) {
   const to = new Date((Math.floor(Date.parse(status.log_time) / 1000 / sizeS) + 1) * sizeS * 1000);
   const from = new Date(to - count * sizeS * 1000);
-  const query = new URLSearchParams({ window: `${sizeS}s`, from: from.toISOString(), to: to.toISOString() });
+  const query = new URLSearchParams({ window: `${sizeS}s`, from: from.toISOString(), to: to.toISOString(), incomplete: true });
   return (await get(`v1/usage?tenant=${encodeURIComponent(tenant)}&${query}`)).windows;
 }
 
-/** One window that has expired, or that a restore left incomplete, refuses the whole span. */
+/** One window that has expired refuses the whole span. */
 export async function readableWindows(status, tenant, sizeS, count) {
   try {
     return count === 0 ? [] : await newestWindows(status, tenant, sizeS, count);
@@ -154,12 +156,12 @@ function usageTable(status, windows) {
 async function adjustmentsOf(tenant, size) {
   const found = { newest: [], count: 0, complete: false };
   for (let page = 0, after = 0; page < ADJUSTMENT_PAGES && !found.complete; page++) {
-    const { adjustments, next } = await get(`v1/adjustments?${new URLSearchParams({ tenant, after, limit: 10000 })}`);
+    const { adjustments, next, cursor } = await get(`v1/adjustments?${new URLSearchParams({ tenant, after, limit: 10000 })}`);
     const ofSize = adjustments.filter(({ window }) => window === size);
     found.newest = [...found.newest, ...ofSize].slice(-SHOWN_ADJUSTMENTS);
     found.count += ofSize.length;
     found.complete = adjustments.length === 0;
-    after = next;
+    after = cursor ?? next;
   }
   return found;
 }
