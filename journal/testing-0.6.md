@@ -3,6 +3,7 @@
 Testers, all models, tried 0.5.0 once more, and then each group of fixes. Each folder [beside this file](testing-0.6) has one tester's scripts, what held, and the leads that nobody has run.
 A script runs from the root of a built checkout, takes 100 ports from `$PORT`, and exits 1 while its bug shows, 0 if the product is right, and 2 if it proves nothing.
 A script that reads an invoice after an ordinary restore now needs `confirm-restore` first.
+Each rig is stored once, and the other folders that use it have a symbolic link. Two files with one name are different rigs.
 
 | Folder | Subject | Finds | Of them, caused by a fix |
 | --- | --- | --- | --- |
