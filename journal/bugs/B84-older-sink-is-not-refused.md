@@ -22,3 +22,6 @@ Until then, or behind a proxy that replaces the agent, the oldest are still serv
 **To check.** `SELECT format FROM switchyard.feed` is below 7 in a schema that an older sink keeps.
 
 **Test.** `OldConnectorsTest.anOldSinkIsRefused`.
+
+**Since 0.7.** `OlderConnectors` and its test are deleted, with all else that served only the programs of 0.5 and earlier. It knew them by the JDK's own user agent, and so also refused a user's program that made the same call.
+The upgrade steps now say to replace those programs first. An old sink still refuses a schema that a newer one has upgraded, but nothing stops it from filling a new one.

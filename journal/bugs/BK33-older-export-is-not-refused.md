@@ -14,3 +14,6 @@ is `/v1/adjustments/backlog`, which the sink of 0.5.0 sends.
 **What is left.** An export that reads no window, as of a span without events, makes no call that tells it apart.
 
 **Test.** `OldConnectorsTest.anOldExportByWindowIsRefused`.
+
+**Since 0.7.** `OlderConnectors` and its test are deleted, with all else that served only the programs of 0.5 and earlier. It knew them by the JDK's own user agent, and so also refused a user's program that made the same call.
+The upgrade steps now say to replace those programs first. An old sink still refuses a schema that a newer one has upgraded, but nothing stops it from filling a new one.

@@ -119,9 +119,7 @@ class EveryRouteTest {
                 calls.stream().map(call -> statusOf(request(call).build())).toList();
         for (int i = 0; i < calls.size(); i++) {
             String call = calls.get(i);
-            assertThat(statuses.get(i).join())
-                    .as(call)
-                    .isIn(call.startsWith("/v1/restated-spans") ? Set.of(400) : Set.of(200, 409, 429, 503));
+            assertThat(statuses.get(i).join()).as(call).isIn(Set.of(200, 409, 429, 503));
         }
     }
 

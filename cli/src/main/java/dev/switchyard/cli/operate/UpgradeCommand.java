@@ -1,6 +1,5 @@
 package dev.switchyard.cli.operate;
 
-import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Table;
 import dev.switchyard.core.control.Command.FinalizeUpgrade;
 import dev.switchyard.core.control.leader.Status;
@@ -14,16 +13,6 @@ import picocli.CommandLine.Command;
         description = "Take the cluster to a new release of Switchyard: status, finalize.",
         subcommands = {UpgradeCommand.ShowCommand.class, UpgradeCommand.FinalizeCommand.class})
 public final class UpgradeCommand extends CommandGroup {
-    /** An operator may well install the new command first. */
-    private static Status statusOf(Operator operator) {
-        Status status = operator.status();
-        if (status.clusterVersion() == 0) {
-            throw Failure.refused("the node that answered is of release 0.4 or earlier, which has no cluster version."
-                    + " To upgrade, stop every node and start them all with this release, as its changelog says");
-        }
-        return status;
-    }
-
     @Command(name = "status", description = "Show each node's release, and what is left to do.")
     static final class ShowCommand extends ClusterCommand {
         private record Node(String name, @Nullable String release, boolean supportsTarget) {}
@@ -33,7 +22,7 @@ public final class UpgradeCommand extends CommandGroup {
 
         @Override
         public Integer call() {
-            Status status = statusOf(connect());
+            Status status = connect().status();
             UpgradeProgress progress = status.upgrade();
             List<Node> nodes = status.nodes().stream()
                     .map(node -> new Node(
@@ -81,7 +70,7 @@ public final class UpgradeCommand extends CommandGroup {
         public Integer call() {
             Operator operator = connect();
             return print(operator.execute(
-                    new FinalizeUpgrade(statusOf(operator).upgrade().target())));
+                    new FinalizeUpgrade(operator.status().upgrade().target())));
         }
     }
 }

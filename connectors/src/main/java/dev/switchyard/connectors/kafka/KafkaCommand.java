@@ -10,6 +10,7 @@ import dev.switchyard.connectors.Sender;
 import dev.switchyard.connectors.Tally;
 import java.io.IOException;
 import java.io.StringReader;
+import java.net.HttpURLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -138,25 +139,19 @@ public final class KafkaCommand implements Callable<Integer> {
     }
 
     private static String clusterId(ClusterApi api) {
-        String id = onceAnswered(() -> api.get("/v1/status", Named.class)).clusterId();
-        if (id == null) {
-            throw Failure.refused(
-                    "a node of release 0.5 does not tell this token its cluster's id: upgrade the nodes first");
-        }
-        return id;
+        return onceAnswered(() -> api.get("/v1/status", Named.class)).clusterId();
     }
 
-    private record Named(@Nullable String clusterId) {}
+    private record Named(String clusterId) {}
 
     private static Optional<Ancestors> ancestors(ClusterApi api) {
         try {
             return Optional.of(onceAnswered(() -> api.get("/v1/ancestors", Ancestors.class)));
         } catch (ApiException e) {
-            return switch (e.status()) {
-                case 404 -> Optional.of(Ancestors.NONE); // A node of release 0.5.
-                case 409 -> Optional.empty();
-                default -> throw e;
-            };
+            if (e.status() != HttpURLConnection.HTTP_CONFLICT) {
+                throw e;
+            }
+            return Optional.empty();
         }
     }
 

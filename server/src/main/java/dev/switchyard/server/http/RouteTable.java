@@ -76,7 +76,6 @@ public final class RouteTable {
         Entry entry = find(
                 head.method().equals(HttpMethod.HEAD) ? "GET" : head.method().name(), segments);
         Grant grant = authorize(entry.route(), head);
-        OlderConnectors.refuse(head, link);
         try {
             return new Match(entry.route(), grant, parameters(entry, segments, uri));
         } catch (IllegalArgumentException e) {

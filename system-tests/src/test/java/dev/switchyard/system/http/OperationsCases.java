@@ -49,14 +49,12 @@ abstract class OperationsCases {
     }
 
     @Test
-    void theCallsOfAnEarlierReleasesExportAreRefusedSinceItsInvoiceCouldBeShort() {
-        String rows = "/v1/windows/2s/" + Caller.now().minusSeconds(600) + "/adjusted-rows?windows=1&tenant=acme";
+    void adjustedRowsNeedTheInvoicesPositionSinceTheirPartsCouldDisagree() {
+        Caller.Reply reply = operator.get(
+                "/v1/windows/2s/" + Caller.now().minusSeconds(600) + "/adjusted-rows?windows=1&tenant=acme");
 
-        for (String path : List.of("/v1/restated-spans", rows)) {
-            Caller.Reply reply = operator.get(path);
-            assertThat(reply.status()).as(path).isEqualTo(400);
-            assertThat(reply.body()).contains("upgrade", "/v1/invoice-standing");
-        }
+        assertThat(reply.status()).isEqualTo(400);
+        assertThat(reply.body()).contains("/v1/invoice-standing");
     }
 
     @Test

@@ -41,18 +41,7 @@ public final class AdjustedRowsRoute {
     }
 
     public List<Route> routes(RowReads reads) {
-        return List.of(rowsRoute(reads), levelsRoute(reads), Route.get("/v1/restated-spans", Access.READ, request -> {
-            throw olderExport();
-        }));
-    }
-
-    /**
-     * An export that does not ask for the invoice's standing calls a short invoice whole. That of release 0.4 asks for the
-     * restated spans instead, and that of 0.3 gives no position.
-     */
-    private static Problem olderExport() {
-        return Problem.badRequest("this call is that of an export older than the cluster, which could miss levels and"
-                + " corrections; upgrade the command, or ask /v1/invoice-standing and give its position as 'through'");
+        return List.of(rowsRoute(reads), levelsRoute(reads));
     }
 
     private Route rowsRoute(RowReads reads) {
@@ -75,7 +64,9 @@ public final class AdjustedRowsRoute {
                     WindowLevelsQuery query = new WindowLevelsQuery(
                             all, rows(request), request.flag("unsealed"), request.flag("incomplete"));
                     WantedLevels wanted = levels(request, all, (int) all.count());
-                    return requireOwnBound(request).thenCompose(own -> requireFlawless(query)).thenCompose(fit -> reads.answer(request, wanted, () -> query));
+                    return requireOwnBound(request)
+                            .thenCompose(own -> requireFlawless(query))
+                            .thenCompose(fit -> reads.answer(request, wanted, () -> query));
                 })
                 .withQuery("tenant", "buckets", "windows", "unsealed", "incomplete", "through", "restatements");
     }
@@ -97,9 +88,11 @@ public final class AdjustedRowsRoute {
         return adjustments
                 .page(through, null, 1, Duration.ZERO)
                 .thenAccept(own -> {})
-                .exceptionallyCompose(failure -> adjustments.cut().thenCompose(cut -> through >= cut.newest()
-                        ? CompletableFuture.completedFuture(null)
-                        : CompletableFuture.failedFuture(failure)));
+                .exceptionallyCompose(failure -> adjustments
+                        .cut()
+                        .thenCompose(cut -> through >= cut.newest()
+                                ? CompletableFuture.completedFuture(null)
+                                : CompletableFuture.failedFuture(failure)));
     }
 
     private static WantedLevels levels(Request request, WindowRun all, int cells) {
@@ -130,15 +123,16 @@ public final class AdjustedRowsRoute {
         WindowRun all = windows(request);
         Selection rows = rows(request);
         if (request.optional("through") == null) {
-            throw olderExport();
+            throw Problem.badRequest("give the position of /v1/invoice-standing as 'through'");
         }
         long mostBytes = request.number("most_bytes", 0, Long.MAX_VALUE, Long.MAX_VALUE);
         long throughPosition = request.number("through", 0, Long.MAX_VALUE, Long.MAX_VALUE);
         WantedLevels levels = request.flag("without_levels") ? null : levels(request, all, 1);
         boolean incomplete = request.flag("incomplete");
-        CompletableFuture<Tiling> tiled = requireOwnBound(request).thenCompose(own -> incomplete
-                ? partlyRestored.tile(List.of(all))
-                : CompletableFuture.completedFuture(Tiling.of(List.of(all))));
+        CompletableFuture<Tiling> tiled = requireOwnBound(request)
+                .thenCompose(own -> incomplete
+                        ? partlyRestored.tile(List.of(all))
+                        : CompletableFuture.completedFuture(Tiling.of(List.of(all))));
         return tiled.thenCompose(tiling -> reads.answer(
                 request,
                 levels,
