@@ -5,7 +5,6 @@ import dev.switchyard.cli.Table;
 import dev.switchyard.cli.Text;
 import dev.switchyard.core.control.Words;
 import dev.switchyard.core.control.leader.Status;
-import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
@@ -15,7 +14,6 @@ import java.util.stream.Collectors;
 
 /** A cluster's status, for people. */
 final class StatusText {
-    private static final int HASH_DIGITS = 12;
 
     private StatusText() {}
 
@@ -112,7 +110,7 @@ final class StatusText {
                     lag(status, version.name()),
                     version.build().id(),
                     (version.borrowedFrom() == null ? "" : version.borrowedFrom() + "'s, not its own: ")
-                            + job(version.build()));
+                            + JobText.of(version.build()));
         }
         return table.toString();
     }
@@ -125,14 +123,6 @@ final class StatusText {
                         + (lane.crashes() == 0 ? "" : " (crashes: " + lane.crashes() + ")"))
                 .collect(Collectors.joining(", "));
         return lanes.isEmpty() ? "-" : lanes;
-    }
-
-    private static String job(Build build) {
-        String jar = build.jarSha256();
-        StringBuilder job = new StringBuilder(jar == null ? "stock" : "jar " + jar.substring(0, HASH_DIGITS));
-        build.settings()
-                .forEach((key, value) -> job.append(' ').append(key).append('=').append(value));
-        return job.toString();
     }
 
     private static String nodes(Status status) {
