@@ -88,6 +88,8 @@ class FixtureCluster:
         processes = [{"name": name, "data": name, "url": f"http://127.0.0.1:{port}", "log": f"{name}.log"}
                      for name, port in self.ports.items()]
         write_json(self.folder / "cluster.json", {"format": 1, "token": TOKEN, "processes": processes})
+        (self.folder / "node-1").mkdir()
+        (self.folder / "node-1/found").touch()
         self.start(FIRST_OFFSET_S, "--found")
         self.confirm_time(FIRST_OFFSET_S)
 

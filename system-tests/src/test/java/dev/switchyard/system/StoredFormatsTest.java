@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Opens what each release wrote, with {@code scripts/make-format-fixture}. */
 @ParameterizedClass
-@ValueSource(strings = {"release-0.1", "release-0.2", "release-0.3", "release-0.4"})
+@ValueSource(strings = {"release-0.1", "release-0.2", "release-0.3", "release-0.4", "release-0.5", "release-0.6"})
 class StoredFormatsTest {
     private static final int TENANTS = 8;
 
@@ -24,7 +24,7 @@ class StoredFormatsTest {
     StoredFormatsTest(String release) throws IOException {
         fixture = Fixture.of(release);
         expected = fixture.expected();
-        mayHideBackfills = !release.equals("release-0.4");
+        mayHideBackfills = release.compareTo("release-0.4") < 0;
     }
 
     @Test
