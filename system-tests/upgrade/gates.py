@@ -19,7 +19,7 @@ def build_job(folder, home):
     return shutil.move(shutil.make_archive(str(classes), "zip", classes), f"{classes}.jar")
 
 
-def probe(cluster, nodes, when, finalized):
+def probe(cluster, nodes, when, cluster_version):
     """Through each node, a machine of 8 vCPUs runs for 2 s. Its stop has no value, so before cluster version 2 it runs on."""
     start_s = window_start(time.time()) + WINDOW_S
     tenants = {node: f"{when}-{node}" for node in nodes}
@@ -30,14 +30,14 @@ def probe(cluster, nodes, when, finalized):
     for tenant in tenants.values():
         usage = until(lambda: (reply := cluster.ask(path + tenant)[1]).get("sealed") and reply, 120, "sealing")
         got = [float(row["value"]) for row in usage["adjusted_totals"]]
-        expect(got == [8 * (2 if finalized else WINDOW_S)], f"the probe {tenant} billed {got}")
+        expect(got == [8 * (2 if cluster_version >= 2 else WINDOW_S)], f"the probe {tenant} billed {got}")
 
 
 def build_ungated(folder):
-    """Returns the command of this release with every gate open from the start."""
+    """Returns the command of this release with its own gate open from the start."""
     source, home = Path(folder, "ungated-source"), Path(folder, "ungated")
     shutil.copytree(ROOT, source, symlinks=True, ignore=shutil.ignore_patterns(".*", "target", "journal", "node_modules"))
     versions = source / "protocol/src/main/java/dev/switchyard/protocol/ClusterVersion.java"
-    versions.write_text(versions.read_text().replace("SECOND = 2;", "SECOND = FIRST;").replace("NEWEST = SECOND;", "NEWEST = 2;"))
+    versions.write_text(versions.read_text().replace("THIRD = 3;", "THIRD = FIRST;").replace("NEWEST = THIRD;", "NEWEST = 3;"))
     subprocess.run([source / "packaging/assemble", home], check=True)
     return str(home / "bin/switchyard")
