@@ -33,6 +33,8 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Tests tagged "long" would take `mvn verify` past 15 minutes on 2 cores, or need more cores. `-Plong` runs them. -->
     <tested.tags>!long</tested.tags>
+    <!-- One test class at a time for each 8 cores. -->
+    <forks>0.125C</forks>
     <protobuf.version>4.36.2</protobuf.version>
   </properties>
   <dependencyManagement>
@@ -185,6 +187,7 @@
         <version>3.6.1</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <forkCount>${forks}</forkCount>
           <groups>${tested.tags}</groups>
           <properties>
             <configurationParameters>junit.jupiter.execution.timeout.default = 5 m</configurationParameters>

@@ -8,6 +8,10 @@
   </parent>
   <artifactId>switchyard-raft</artifactId>
   <description>Replicated logs on Apache Ratis, behind the rejoin gate.</description>
+  <properties>
+    <!-- Its tests run side by side in one JVM, by junit-platform.properties. -->
+    <forks>1</forks>
+  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.switchyard</groupId>

@@ -8,10 +8,6 @@
   </parent>
   <artifactId>switchyard-system-tests</artifactId>
   <description>Tests on real processes.</description>
-  <properties>
-    <!-- One class at a time for each 8 cores. -->
-    <forks>0.125C</forks>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>dev.switchyard</groupId>
@@ -66,7 +62,6 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <forkCount>${forks}</forkCount>
           <jvm>${project.basedir}/fork/bin/java</jvm>
           <environmentVariables>
             <REAL_JAVA>${java.home}/bin/java</REAL_JAVA>
