@@ -412,6 +412,129 @@ MISTAKES = {
     "levels: an incomplete window lacks the changes that the backup had": [
         ("LevelHistory", "run.sizeS() > settings.smallestS() ? eras.size() : 0", "0"),
     ],
+    "inbox: logs take control's ticks at once": [
+        ("Hold", "floors == null ? all : upTo(all, floors.of(log))", "all"),
+    ],
+    "inbox: a log goes one tick past its floor": [
+        ("Hold", "upTo(all, floors.of(log))", "upTo(all, floors.of(log) + 1)"),
+    ],
+    "inbox: lateness is judged at its own time, not at logged_by": [
+        ("InboxLeader", "timeS + Floors.SLACK_S - host", "timeS - host"),
+    ],
+    "inbox: a release counts a time that is not committed": [
+        ("InboxLeader", "applied.timeS() + Floors.SLACK_S", "Math.max(timeS, applied.timeS()) + Floors.SLACK_S"),
+    ],
+    "inbox: `stored` is answered before the commit": [
+        ("InboxLeader", "draft.waiting.add(new Waiting(timely.places(), reply));",
+         "reply.accept(new Receipt(timely.places(), timeS + Floors.SLACK_S));"),
+    ],
+    "inbox: a new leader's time is its own view of control's": [
+        ("InboxState", "&& entry.timeS() >= timeS", ""),
+        ("InboxLeader", "long nextS = Math.max(timeS, applied.timeS());", "long nextS = timeS;"),
+    ],
+    "inbox: a new leader delivers again only what is above the floor": [
+        ("inbox/Backlog", "bundle.loggedByS < floors.of(home)", "bundle.loggedByS <= floors.of(home)"),
+    ],
+    "inbox: any verdict ends a delivery": [
+        ("Courier", "verdicts.get(place).isCounted()", "true"),
+    ],
+    "inbox: control leaves out one that has not reported": [
+        ("InboxKeeper", "if (seat.registeredS() > 0) {", "if (seat.registeredS() > 0 && released.containsKey(inbox)) {"),
+    ],
+    "inbox: the new logs of a split are not held": [
+        ("Hold", "floors == null ? all",
+         "floors == null || (all.routing().newestNumber() > 0 && all.routing().newest().logs() != null"
+         " && all.routing().newest().logs().isNew(log)) ? all"),
+    ],
+    "inbox: a held log takes a split's epoch early": [
+        ("Hold", "epoch.logs() == null ? -1 : epoch.logs().sinceS()", "-1"),
+    ],
+    "inbox: its time begins at the tick of its registration": [
+        ("InboxLeader", "timeline.timeS() > seat.registeredS()", "timeline.timeS() >= seat.registeredS()"),
+    ],
+    "inbox: control dates a ramp's epoch by the slowest log's time": [
+        ("RampRules", "state.timeline.withEpoch(owners, shadows, guard, null, state.settings);",
+         "new dev.switchyard.core.timeline.Timeline(state.timeline.runs(), state.timeline.until(state.hold().floors() == null"
+         " ? state.timeS() : state.hold().floors().leastS()).withEpoch(owners, shadows, guard, null, state.settings).routing());"),
+    ],
+    "inbox: a held log's identities expire by real time": [
+        ("partition/Admission", "renewals.beginRun(intake.lacksRoom());",
+         "for (int i = 0; intake.isFromInbox() && i < run.count(); i++)"
+         " remembered[i] &= run.timesNanos()[i] / 1_000_000 + 1000 * settings.latenessS() >= realTimeMs;"
+         " renewals.beginRun(intake.lacksRoom());"),
+    ],
+    "inbox: a node itself answers too_late for what it cannot store": [
+        ("StoredAcks", "simulation.client.send(rest, (event, verdict) -> {});",
+         "long nowS = simulation.referee.decisions.timeS();"
+         " rest.stream().filter(event -> event.timeS() < nowS - simulation.settings.latenessS())"
+         " .forEach(event -> simulation.referee.judged(List.of(event), new dev.switchyard.protocol.Verdicts("
+         " dev.switchyard.protocol.Verdicts.Outcome.JUDGED, nowS, new byte[] {3})));"
+         " simulation.client.send(rest, (event, verdict) -> {});"),
+    ],
+    "inbox: the room for parking also binds a due event": [
+        ("ParkingShares", "!due &&", ""),
+    ],
+    "inbox: its time is the logs' held time": [
+        ("InboxLeader", "Math.max(nextS, timeline.timeS())",
+         "Math.max(nextS, timeline.until(hold.knownFloors().leastS()).timeS())"),
+    ],
+    "inbox: a held log takes a widening's epoch early": [
+        ("Hold", "epoch.widths() == null ? -1 : epoch.widths().sinceS()", "-1"),
+    ],
+    "inbox: an event's home is by the newest epoch, not by its logged_by": [
+        ("inbox/Backlog", "Hold.upTo(timeline, bundle.loggedByS)", "timeline"),
+    ],
+    "inbox: an event that may yet move holds only its present home": [
+        ("inbox/Backlog", "timeline.timeS() >= bundle.loggedByS", "true"),
+    ],
+    "inbox: a home's `past` ends a delivery, though the event has moved": [
+        ("Courier", "once the bundle is settled. return false;", "once the bundle is settled.\n return true;"),
+    ],
+    "inbox: a home that is down holds every log": [
+        ("Floors", "MOST_NAMED = 64", "MOST_NAMED = 0"),
+    ],
+    "inbox: the log is trimmed past a lagging home": [
+        ("InboxState", "floors.leastS()", "floors.commonS()"),
+    ],
+    "inbox: a snapshot forgets its time": [
+        ("InboxState", "timeS = snapshot.timeS();", ""),
+    ],
+    "inbox: floors leave no room for one that has yet to register": [
+        ("InboxKeeper", "Floors.all(state.timeS() + Floors.SLACK_S)", "Floors.all(state.timeS() + 60)"),
+    ],
+    "inbox: it stores before it has registered": [
+        ("InboxLeader", "seat.registeredS() > 0 &&", ""),
+    ],
+    "inbox: it signs off with events undelivered": [
+        ("InboxLeader", "applied.isStopped() && courier.isEmpty()", "applied.isStopped()"),
+    ],
+    "inbox: it signs off before its stop is committed": [
+        ("InboxLeader", "applied.isStopped() && courier.isEmpty()", "stopping && courier.isEmpty()"),
+    ],
+    "inbox: an entry after the stop is valid": [
+        ("InboxState", "!stopped &&", ""),
+    ],
+    "inbox: control drops one that it retires": [
+        ("InboxRules", "seat.registeredS() == 0 ? null : seat.asRetired()", "null"),
+    ],
+    "inbox: the logs close before it has delivered": [
+        ("InboxRules", "return !left.seats().isEmpty();", "return false;"),
+    ],
+    "inbox: a restored control keeps the lost cluster's": [
+        ("Succession", "state.inboxes = state.inboxes.withSeats(Map::clear);", ""),
+    ],
+    "inbox: one is placed in a closed cluster": [
+        ("InboxRules", "&& !routing.closed()", ""),
+    ],
+    "inbox: one is placed before the upgrade is finalized": [
+        ("InboxRules", "ClusterVersion.THIRD", "ClusterVersion.SECOND"),
+    ],
+    "inbox: it goes on storing a tenant that floods its home": [
+        ("Runs", "barredBuckets.isEmpty() ||", "true ||"),
+    ],
+    "inbox: it stores what is too early for its home": [
+        ("InboxLeader", "timeS + host.settings().maxFutureS()", "timeS + host.settings().maxFutureS() + 3"),
+    ],
 }
 
 

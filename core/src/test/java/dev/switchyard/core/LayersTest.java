@@ -27,6 +27,7 @@ class LayersTest {
             "ledger.reply",
             "backfill",
             "control",
+            "inbox",
             "backup",
             "level",
             "invoice",

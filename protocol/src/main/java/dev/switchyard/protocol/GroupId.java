@@ -3,19 +3,25 @@ package dev.switchyard.protocol;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
 
-/** Names a replicated log: control, the ledger, one of its shards or a partition. */
+/** Names a replicated log: control, the ledger, one of its shards, a partition or an inbox. */
 public record GroupId(int value) implements Comparable<GroupId> {
     public static final GroupId CONTROL = new GroupId(-2);
     public static final GroupId LEDGER = new GroupId(-1);
     private static final String PARTITION_PREFIX = "partition-";
     private static final String SHARD_PREFIX = "ledger-";
+    private static final String INBOX_PREFIX = "inbox-";
     private static final int FIRST_SHARD = -3;
+    private static final int FIRST_INBOX = -1_000_000_003;
 
     /** Every group's name matches it. */
-    public static final String NAME_PATTERN = "control|ledger|(ledger|partition)-\\d{1,9}";
+    public static final String NAME_PATTERN = "control|ledger|(ledger|partition|inbox)-\\d{1,9}";
 
     public static GroupId ledgerShard(int shard) {
         return new GroupId(FIRST_SHARD - shard);
+    }
+
+    public static GroupId inbox(int inbox) {
+        return new GroupId(FIRST_INBOX - inbox);
     }
 
     public static GroupId partition(int partition) {
@@ -32,13 +38,25 @@ public record GroupId(int value) implements Comparable<GroupId> {
             case "ledger" -> LEDGER;
             default -> {
                 int number = Integer.parseInt(name.substring(name.indexOf('-') + 1));
+                if (name.startsWith(INBOX_PREFIX)) {
+                    yield inbox(number);
+                }
                 yield name.startsWith(SHARD_PREFIX) ? ledgerShard(number) : partition(number);
             }
         };
     }
 
     public boolean isLedgerShard() {
-        return value <= FIRST_SHARD;
+        return value <= FIRST_SHARD && !isInbox();
+    }
+
+    public boolean isInbox() {
+        return value <= FIRST_INBOX;
+    }
+
+    /** Which inbox it is. */
+    public int inbox() {
+        return FIRST_INBOX - value;
     }
 
     /** Which shard of the ledger it is. */
@@ -58,6 +76,9 @@ public record GroupId(int value) implements Comparable<GroupId> {
     @JsonValue
     @Override
     public String toString() {
+        if (isInbox()) {
+            return INBOX_PREFIX + inbox();
+        }
         if (isLedgerShard()) {
             return SHARD_PREFIX + shard();
         }

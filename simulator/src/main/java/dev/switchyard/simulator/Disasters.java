@@ -95,7 +95,11 @@ final class Disasters {
 
     private void restore(Archive archive) {
         StateCut cut = archive.choose();
+        StoredAcks stored = current.stored;
         current = archive.restore(cut, current, "heir" + ++restores);
+        if (stored != null) {
+            stored.promises.restoredInto(current.referee, cut.getArchivedThroughS());
+        }
         resendOnceRestored(current, senders.toResend(cut.getArchivedThroughS()), world.realMs() / 1000);
     }
 

@@ -52,6 +52,9 @@ final class Recovery {
 
     void demand() {
         simulation.await("log time to follow real time", () -> world.realMs() / 1000 - referee.decisions.timeS() <= 1);
+        if (simulation.stored != null) {
+            simulation.stored.demandDelivery();
+        }
         simulation.await("every call to be answered", () -> simulation.client.unanswered() == 0);
         simulation.await("the restore", () -> referee.ledger().reads().history().isPresent());
         simulation.await(

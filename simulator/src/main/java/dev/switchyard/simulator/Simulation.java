@@ -71,6 +71,10 @@ final class Simulation {
     /** The spans that an operator has lately begun to restate. */
     final List<Window> restated = new ArrayList<>();
 
+    /** Null unless senders ask for stored acks. */
+    @Nullable
+    StoredAcks stored;
+
     /** Null unless it was restored. */
     private final @Nullable Simulation earlier;
 
@@ -113,6 +117,7 @@ final class Simulation {
         referee = new Referee(world, charter, backup);
         cluster = new Cluster(world, charter, referee::committed, referee::offering);
         client = new Client(cluster, referee);
+        stored = earlier == null || earlier.stored == null ? null : new StoredAcks(this);
         world.note(nodes + " nodes, " + settings + ", " + retention);
     }
 
@@ -124,6 +129,7 @@ final class Simulation {
         this.referee = referee;
         this.cluster = cluster;
         client = new Client(cluster, referee);
+        stored = lost.stored == null ? null : new StoredAcks(this);
     }
 
     /** A small cluster whose settings the seed chooses. */
@@ -157,7 +163,10 @@ final class Simulation {
         Map<Long, Long> windowsKeptS = world.chance(0.2) ? Map.of(settings.smallestS(), 10L) : Map.of();
         Retention retention =
                 new Retention(world.dwellsOnCorrections ? 600 : world.oneOf(List.of(0, 0, 10, 600)), windowsKeptS);
-        return new Simulation(world, settings, retention, world.between(3, 5), world.oneOf(FIRST_SETTINGS), null, null);
+        Simulation simulation = new Simulation(
+                world, settings, retention, world.between(3, 5), world.oneOf(FIRST_SETTINGS), null, null);
+        simulation.stored = StoredAcks.areAskedForIn(seed) ? new StoredAcks(simulation) : null;
+        return simulation;
     }
 
     private static Settings withRoomToSplit(Settings settings) {
@@ -204,6 +213,10 @@ final class Simulation {
         faults.start(client.machine, () -> troubled);
         traffic = new Traffic(world, settings, client, restated);
         traffic.start(() -> troubled);
+        if (stored != null) {
+            traffic.sendThrough(stored);
+            stored.startTrouble(() -> troubled, earlier == null && !world.archives);
+        }
         new Operator(world, settings, client, referee.decisions).start(() -> troubled, earlier != null);
         new Accountant(this).start(() -> troubled);
         if (world.dwellsOnCorrections || world.chance(0.3)) {

@@ -47,6 +47,7 @@ final class Traffic {
     final List<Usage> backfills = new ArrayList<>();
 
     private boolean backfilling;
+    private @Nullable StoredAcks stored;
 
     Traffic(World world, Settings settings, Client client, List<Window> restated) {
         this.restated = restated;
@@ -54,6 +55,11 @@ final class Traffic {
         this.settings = settings;
         this.client = client;
         tenants = settings.logs() * world.oneOf(List.of(1, 4, 12));
+    }
+
+    /** Most live events then ask for stored acks. */
+    void sendThrough(StoredAcks sender) {
+        stored = sender;
     }
 
     void start(BooleanSupplier wanted) {
@@ -75,7 +81,11 @@ final class Traffic {
         List<Usage> batch = Stream.generate(this::next)
                 .limit(world.between(1, 4 + settings.logs()))
                 .toList();
-        client.send(batch, backfilling, (event, verdict) -> {});
+        if (stored != null && !backfilling && world.chance(0.8)) {
+            stored.send(batch);
+        } else {
+            client.send(batch, backfilling, (event, verdict) -> {});
+        }
     }
 
     private Usage next() {

@@ -2,6 +2,7 @@ package dev.switchyard.core.control;
 
 import dev.switchyard.core.control.cluster.Births;
 import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.Inboxes;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.GuardTerms;
@@ -113,6 +114,18 @@ public sealed interface Change {
 
     /** The logs of the last split are founded, and may move. */
     record Born(long rosterRevision) implements Change {}
+
+    /** A step in the life of an inbox. See {@link Inboxes}. */
+    sealed interface OfInbox extends Change {}
+
+    record PlaceInbox(String owner, Map<String, Long> processes) implements OfInbox {}
+
+    record RegisterInbox(int inbox) implements OfInbox {}
+
+    record RetireInbox(int inbox) implements OfInbox {}
+
+    /** It has stopped for good, with nothing undelivered. */
+    record SignOffInbox(int inbox) implements OfInbox {}
 
     /** Drops the jars that no build has used since they were uploaded, an hour ago. */
     record ForgetJars() implements Change {}

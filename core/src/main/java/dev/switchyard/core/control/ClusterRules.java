@@ -55,7 +55,7 @@ final class ClusterRules {
         } else if (command instanceof Command.ReplaceAfter after) {
             return replaceAfter(after.seconds());
         } else if (command instanceof Command.Close) {
-            return setClosed(true);
+            return close();
         } else if (command instanceof Command.LastBackups backups) {
             if (backups.added() != null) {
                 addLastBackup(backups.added());
@@ -149,6 +149,12 @@ final class ClusterRules {
         state.config = state.config.withLastBackups(files);
     }
 
+    private Outcome close() {
+        return new InboxRules(state).beginClosing(actor)
+                ? Outcome.done("the cluster closes once its stored events are delivered", Map.of("closed", false))
+                : setClosed(true);
+    }
+
     private Outcome reopen(List<String> givenUp) {
         Refusal.unless(
                 !state.timeline.routing().neverOpened() || !Past.NONE.equals(state.config.past()),
@@ -159,10 +165,11 @@ final class ClusterRules {
                 "--nothing-lost would still believe " + String.join(" and ", files)
                         + "; `switchyard reopen` sees to that");
         state.config = files.isEmpty() ? state.config : state.config.withLastBackups(List.of());
+        new InboxRules(state).cancelClosing();
         return setClosed(false);
     }
 
-    private Outcome setClosed(boolean closed) {
+    Outcome setClosed(boolean closed) {
         String detail = closed ? "the cluster is closed to events" : "the cluster takes events";
         if (state.timeline.routing().closed() != closed) {
             state.timeline = state.timeline.withClosed(closed, state.settings);

@@ -2,9 +2,11 @@ package dev.switchyard.core.control;
 
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import dev.switchyard.core.timeline.Floors;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
+import org.jspecify.annotations.Nullable;
 
 /** An entry of control's log. Each says what has happened, so {@link ControlState#replay} needs no rule. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "entry")
@@ -17,7 +19,12 @@ import dev.switchyard.protocol.Encoder;
 public sealed interface ControlEntry permits ControlEntry.Tick, ControlEntry.Barrier, ControlEntry.JarChunk, Decision {
     int FORMAT = 3;
 
-    record Tick(long timeS) implements ControlEntry {}
+    /** @param floors null while there is no inbox. They hold even if the tick is void. */
+    record Tick(long timeS, @Nullable Floors floors) implements ControlEntry {
+        public Tick(long timeS) {
+            this(timeS, null);
+        }
+    }
 
     /** Changes nothing. A leader that sees its own applied knows that it has applied all before it. */
     record Barrier(long mark) implements ControlEntry {}

@@ -1,10 +1,13 @@
 package dev.switchyard.core.control;
 
 import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.Inboxes;
 import dev.switchyard.core.control.cluster.MapPatches;
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.control.cluster.RosterPatch;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.Floors;
+import dev.switchyard.core.timeline.Hold;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -38,6 +41,11 @@ public final class ControlState {
     public Timeline timeline;
     public Config config;
     public Roster roster;
+
+    Inboxes inboxes;
+
+    /** The highest floors that were ever logged. */
+    private Hold raised;
     /** How far partitions may have trimmed their logs under earlier settings of retention. */
     long logTrimmedS;
 
@@ -66,7 +74,9 @@ public final class ControlState {
             long logTrimmedS,
             Precedence precedence,
             List<String> unfenced,
-            long decisions) {}
+            long decisions,
+            @Nullable Inboxes inboxes,
+            @Nullable Hold raised) {}
 
     private ControlState(Settings settings, Snapshot snapshot) {
         this.settings = settings;
@@ -77,6 +87,8 @@ public final class ControlState {
         precedence = snapshot.precedence();
         unfenced = snapshot.unfenced();
         decisions = snapshot.decisions();
+        inboxes = Objects.requireNonNullElse(snapshot.inboxes(), Inboxes.NONE);
+        raised = Objects.requireNonNullElse(snapshot.raised(), Hold.NONE);
         trail = new ArrayList<>(snapshot.trail());
         snapshot.answers().forEach(answer -> answers.put(answer.id(), answer.outcome()));
         jars = new TreeMap<>(snapshot.jars());
@@ -100,7 +112,9 @@ public final class ControlState {
                         0,
                         Precedence.NONE,
                         List.of(),
-                        0));
+                        0,
+                        null,
+                        null));
     }
 
     public static ControlState restore(Settings settings, Bytes snapshot) {
@@ -113,8 +127,21 @@ public final class ControlState {
     }
 
     private Snapshot contents() {
+        // An earlier release can read the snapshot of a cluster that has never had an inbox.
+
         return new Snapshot(
-                timeline, config, roster, trail, keptAnswers(), jars, logTrimmedS, precedence, unfenced, decisions);
+                timeline,
+                config,
+                roster,
+                trail,
+                keptAnswers(),
+                jars,
+                logTrimmedS,
+                precedence,
+                unfenced,
+                decisions,
+                inboxes.revision() > 0 ? inboxes : null,
+                raised.revision() > 0 ? raised : null);
     }
 
     private List<Answer> keptAnswers() {
@@ -127,12 +154,19 @@ public final class ControlState {
     public void replay(ControlEntry entry) {
         if (entry instanceof ControlEntry.Tick tick) {
             timeline = timeline.withTick(tick.timeS());
+            raise(tick.floors());
         } else if (entry instanceof ControlEntry.JarChunk chunk) {
             store(chunk);
         } else if (entry instanceof Decision decision && decision.basis().holdsIn(this)) {
             take(decision);
         }
         trimTrail();
+    }
+
+    private void raise(@Nullable Floors floors) {
+        if (floors != null) {
+            raised = new Hold(raised.revision() + 1, raised.knownFloors().raisedTo(floors));
+        }
     }
 
     /** Runs the rules on this state itself, past the log. */
@@ -222,6 +256,7 @@ public final class ControlState {
                 basis,
                 config.equals(before.config) ? null : ConfigPatch.between(before.config, config),
                 roster.equals(before.roster) ? null : RosterPatch.between(before.roster, roster),
+                inboxes.equals(before.inboxes) ? null : Inboxes.Patch.between(before.inboxes, inboxes),
                 List.copyOf(epochs.subList(before.timeline.routing().epochs().size(), epochs.size())),
                 List.copyOf(trail.subList(before.trail.size(), trail.size())),
                 keptAnswers().stream()
@@ -237,6 +272,7 @@ public final class ControlState {
         decisions++;
         config = decision.config() == null ? config : decision.config().appliedTo(config);
         roster = decision.roster() == null ? roster : decision.roster().appliedTo(roster);
+        inboxes = decision.inboxes() == null ? inboxes : decision.inboxes().appliedTo(inboxes);
         timeline =
                 Past.before(new Timeline(timeline.runs(), timeline.routing().with(decision.epochs())), config.past());
         trail.addAll(decision.notes());
@@ -274,6 +310,21 @@ public final class ControlState {
 
     public Roster roster() {
         return roster;
+    }
+
+    public Inboxes inboxes() {
+        return inboxes;
+    }
+
+    /** Whether a {@link Change.PlaceInbox} for that node would have an effect. */
+    public boolean mayPlaceInbox(String owner) {
+        return new InboxRules(this).mayPlace(owner);
+    }
+
+    /** It goes to the nodes with every change of the timeline. */
+    public Hold hold() {
+        return new Hold(
+                inboxes.revision() + raised.revision(), inboxes.seats().isEmpty() ? null : raised.knownFloors());
     }
 
     /** The versions that have a new build, and no fence yet against their older ones. */

@@ -1,5 +1,6 @@
 package dev.switchyard.core.control;
 
+import dev.switchyard.core.control.cluster.Inboxes;
 import dev.switchyard.core.control.cluster.RosterPatch;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Epoch;
@@ -13,12 +14,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param config null if it stays
  * @param roster null if it stays
+ * @param inboxes null if they stay
  * @param forgottenJars by hash, when each was last uploaded. One that has been uploaded again since stays.
  */
 public record Decision(
         Basis basis,
         @Nullable ConfigPatch config,
         @Nullable RosterPatch roster,
+        Inboxes.@Nullable Patch inboxes,
         List<Epoch> epochs,
         List<TrailEntry> notes,
         List<ControlState.Answer> answers,

@@ -1,5 +1,6 @@
 package dev.switchyard.core.control;
 
+import dev.switchyard.core.control.cluster.Inboxes;
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
@@ -60,6 +61,7 @@ final class Rules {
         Timeline oldTimeline = state.timeline;
         Config oldConfig = state.config;
         Roster oldRoster = state.roster;
+        Inboxes oldInboxes = state.inboxes;
         long oldLogTrimmedS = state.logTrimmedS;
         List<String> oldUnfenced = state.unfenced;
         int notes = state.trail.size();
@@ -67,6 +69,7 @@ final class Rules {
             state.timeline = oldTimeline;
             state.config = oldConfig;
             state.roster = oldRoster;
+            state.inboxes = oldInboxes;
             state.logTrimmedS = oldLogTrimmedS;
             state.unfenced = oldUnfenced;
             state.trail.subList(notes, state.trail.size()).clear();
@@ -111,6 +114,8 @@ final class Rules {
             new ClusterRules(state, "(cluster)").widen(widen.widths());
         } else if (change instanceof Change.Born born && born.rosterRevision() == state.roster.revision()) {
             state.roster = state.roster.withoutBirths();
+        } else if (change instanceof Change.OfInbox step) {
+            new InboxRules(state).follow(step);
         } else if (change instanceof Change.ForgetJars) {
             unusedJars().forEach(state.jars::remove);
         } else if (change instanceof Change.Restored restored) {

@@ -4,6 +4,7 @@ import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Placement;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.control.cluster.Roster;
+import java.util.Map;
 
 /**
  * Hands a lost cluster's control to the nodes of a new one. Its ticks, epochs, versions, plan and trail stay. What named the lost
@@ -27,6 +28,9 @@ final class Succession {
                 founding.moves(),
                 state.roster.replaceAfterS(),
                 null);
+        // A cut has no inbox, so these would hold time for ever. Senders resend what only they had.
+        state.inboxes = state.inboxes.withSeats(Map::clear);
+        new InboxRules(state).cancelClosing();
         // The logs were trimmed by the old retention, in which an archive counts.
         state.logTrimmedS = state.logKeptAfterS();
         Retention own = heir.retention();

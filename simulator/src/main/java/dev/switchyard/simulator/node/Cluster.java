@@ -40,6 +40,7 @@ public final class Cluster {
     public Release release;
 
     public final Set<Integer> silentToBackups = new HashSet<>();
+    public final InboxGroups inboxes = new InboxGroups();
     public final World world;
     public final Charter charter;
     public final List<Node> nodes;

@@ -11,6 +11,7 @@ import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.clock.ClockNews;
 import dev.switchyard.core.control.clock.ClusterClock;
 import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.control.cluster.InboxNews;
 import dev.switchyard.core.control.leader.ControlLeader;
 import dev.switchyard.core.ledger.reply.LedgerSummary;
 import dev.switchyard.protocol.Bytes;
@@ -65,7 +66,7 @@ public final class ControlReplica extends Replica<Bytes> {
         if (leader != null) {
             leader.applied(read, world.nowMs());
             cluster.nodes.forEach(node -> node.updateFrom(machine, state));
-        } else if (read instanceof ControlEntry.Tick) {
+        } else if (read instanceof ControlEntry.Tick tick && tick.timeS() > 0) {
             clock.sawTick(state.timeline().timeS(), world.nowMs());
         }
         if (world.chance(0.02)) {
@@ -132,6 +133,12 @@ public final class ControlReplica extends Replica<Bytes> {
             leader.hear(beat, world.nowMs());
             ClockNews news = leader.clockNews(world.nowMs());
             machine.send(from.machine, () -> from.hear(news));
+        }
+    }
+
+    void hearOfInboxes(Node from, InboxNews news) {
+        if (leader != null) {
+            leader.hearOfInboxes(from.machine.name, news);
         }
     }
 

@@ -5,9 +5,11 @@ import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.clock.ClockNews;
 import dev.switchyard.core.control.clock.TimeWitness;
 import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.control.cluster.Inboxes;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.timeline.Advance;
+import dev.switchyard.core.timeline.Hold;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
@@ -44,6 +46,14 @@ public final class Node {
     /** Whether its workers' commits vanish before they are sent, with nobody noticing. */
     public boolean losesCommits;
 
+    /** Whether its logs have no room for parked events. */
+    public boolean parkingIsFull;
+
+    /** Whether its logs have no room for what inboxes deliver, as when their memory of identities is full. */
+    public boolean takesOnlyDueEvents;
+
+    public final NodeInboxes inboxes = new NodeInboxes(this);
+
     final Cluster cluster;
 
     final List<Replica<?>> replicas = new ArrayList<>();
@@ -53,6 +63,7 @@ public final class Node {
     private final Map<GroupId, LedgerLine> lines = new TreeMap<>();
     private final List<Runnable> timelineReaders = new ArrayList<>();
     private Timeline timeline = Timeline.EMPTY;
+    private Hold hold = Hold.NONE;
     private @Nullable PeerPort port;
     private @Nullable Gateway gateway;
     private Config config;
@@ -70,6 +81,8 @@ public final class Node {
 
     private void start() {
         timeline = Timeline.EMPTY;
+        hold = Hold.NONE;
+        inboxes.forget();
         config = Config.founding(cluster.charter);
         builds = Map.of();
         stuck.clear();
@@ -100,6 +113,10 @@ public final class Node {
 
     Timeline timeline() {
         return timeline;
+    }
+
+    Hold hold() {
+        return hold;
     }
 
     Retention retention() {
@@ -165,17 +182,21 @@ public final class Node {
         Advance advance =
                 state.timeline().after(timeline.timeS(), timeline.routing().newestNumber());
         Config newest = state.config();
-        control.send(machine, () -> machine.after(feedDelayMs, () -> take(advance, newest)));
+        Hold held = state.hold();
+        Inboxes own = state.inboxes().on(machine.name);
+        control.send(machine, () -> machine.after(feedDelayMs, () -> take(advance, newest, held, own)));
     }
 
-    private void take(@Nullable Advance advance, Config newest) {
+    private void take(@Nullable Advance advance, Config newest, Hold held, Inboxes own) {
         if (newest.revision() > config.revision() || builds.isEmpty()) {
             config = newest;
             builds = newest.builds();
         }
-        if (advance != null) {
-            timeline = timeline.with(advance);
+        if (advance != null || held.revision() > hold.revision()) {
+            hold = hold.newest(held);
+            timeline = advance == null ? timeline : timeline.with(advance);
             timelineReaders.forEach(Runnable::run);
+            inboxes.hear(own);
         }
     }
 
@@ -223,5 +244,6 @@ public final class Node {
                 machine.send(control.machine, () -> control.hear(beat, this));
             }
         }
+        inboxes.tellControl();
     }
 }

@@ -6,6 +6,7 @@ import dev.switchyard.core.control.cluster.Births;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.feed.CommitLine;
 import dev.switchyard.core.feed.LogEntry;
+import dev.switchyard.core.inbox.Delivery;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.partition.Checkpoint;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
 /** Hosts {@link PartitionState} and, while it leads, {@link PartitionLeader} and its lanes. */
 public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     private static final long LINGER_MS = 100;
+    private static final long PARKING_BYTES = 1 << 30;
 
     public record Snapshot(Bytes checkpoint, IdentityDisk.Saved identities) {}
 
@@ -54,7 +56,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     private PartitionState state;
     private @Nullable PartitionLeader leader;
     private @Nullable BackfillHost backfills;
-    private long timerAtMs = Long.MAX_VALUE;
+    private final Alarm alarm = new Alarm(machine, this::poll);
     private long electedAtIndex;
     private @Nullable LaneHost lanes;
     private CommitLine.@Nullable Subscriber subscriber;
@@ -83,7 +85,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         leader = null;
         endBackfills();
         endLanes();
-        timerAtMs = Long.MAX_VALUE;
+        alarm.clear();
         state = stateFrom(snapshot, ownDisk && world.chance(0.7));
     }
 
@@ -117,7 +119,15 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         Checkpoint from = snapshot == null ? Checkpoint.START : Checkpoint.decode(snapshot.checkpoint);
         IdentityStore identities = disk.open(snapshot == null ? null : snapshot.identities, appliedIndex(), cached);
         long keptBytes = List.of(0L, 1_000L, Long.MAX_VALUE).get(world.random.nextInt(3));
-        return new PartitionState(settings, key, identities, from, List.of(), ParkingRoom.keeping(keptBytes));
+        ParkingRoom room = new ParkingRoom(
+                PARKING_BYTES,
+                () -> node.parkingIsFull ? PARKING_BYTES : 0,
+                () -> keptBytes,
+                () -> Long.MAX_VALUE,
+                tenant -> {},
+                tenant -> {},
+                tenant -> false);
+        return new PartitionState(settings, key, identities, from, List.of(), room);
     }
 
     @Override
@@ -201,6 +211,17 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
         }
     }
 
+    void deliver(Delivery delivery, Consumer<Verdicts> reply) {
+        if (leader == null) {
+            reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
+        } else if (node.takesOnlyDueEvents && !delivery.due()) {
+            reply.accept(Verdicts.of(Verdicts.Outcome.NO_ROOM));
+        } else {
+            searchFor(
+                    leader, leader.submit(delivery.dated(), delivery.intake(), machine.wallMs(), world.nowMs(), reply));
+        }
+    }
+
     /** Other runs are judged, and identities are forgotten, while a run waits for the disk. */
     private void searchFor(PartitionLeader asked, @Nullable Deferred run) {
         if (run != null) {
@@ -240,17 +261,10 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     }
 
     private void poll() {
-        long dueMs =
-                leader == null ? Long.MAX_VALUE : leader.poll(node.timeline(), Cadence.of(LINGER_MS), world.nowMs());
-        if (dueMs < timerAtMs) {
-            timerAtMs = dueMs;
-            machine.after(dueMs - world.nowMs(), () -> {
-                if (timerAtMs == dueMs) {
-                    timerAtMs = Long.MAX_VALUE;
-                    poll();
-                }
-            });
-        }
+        long dueMs = leader == null
+                ? Long.MAX_VALUE
+                : leader.poll(node.hold().allowed(node.timeline(), partition), Cadence.of(LINGER_MS), world.nowMs());
+        alarm.ringBy(dueMs);
     }
 
     private void answered(LaneHost asker, Cursors cursors, List<Commit> offered) {

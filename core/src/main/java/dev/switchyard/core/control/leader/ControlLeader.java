@@ -26,6 +26,7 @@ import dev.switchyard.core.control.clock.TimeWitness;
 import dev.switchyard.core.control.cluster.Births;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.control.cluster.InboxNews;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.control.cluster.Placement;
@@ -79,6 +80,7 @@ public final class ControlLeader {
     private final PlanDriver driver;
     private final RepairDriver repairs;
     private final RememberFitter fitter;
+    private final InboxKeeper inboxes;
     private final CommandDesk desk;
     private final Map<String, Member> joining = new TreeMap<>();
     /** The nodes that have called from elsewhere, so that their seats' addresses are free. Two may have swapped. */
@@ -110,6 +112,7 @@ public final class ControlLeader {
         driver = new PlanDriver(state, census);
         repairs = new RepairDriver(state, builds);
         fitter = new RememberFitter(state, census);
+        inboxes = new InboxKeeper(state, census);
         desk = new CommandDesk(
                 state, census, builds, request -> propose(prepare(request)), this::isRecomputing, this::isReplaying);
         lookAtMs = balanceAtMs = errandsEndMs = nowMs;
@@ -124,6 +127,8 @@ public final class ControlLeader {
             builds.verdicts(ledger, nowMs).forEach(this::propose);
             builds.fences(nowMs).forEach(this::propose);
             fitter.next(nowMs).ifPresent(this::propose);
+            inboxes.look(nowMs).forEach(this::propose);
+            inboxes.overdueFloors().ifPresent(decider::raise);
             if (!isReliving()) {
                 Optional<Change> planned = driver.next(recentLedger(), recentTraffic(), nowMs);
                 repairs.next(recentLedger(), nowMs).or(() -> planned).ifPresent(this::propose);
@@ -199,6 +204,10 @@ public final class ControlLeader {
         builds.lateUses(beat).forEach(this::propose);
         builds.foundingLevels(beat).forEach(this::propose);
         return null;
+    }
+
+    public void hearOfInboxes(String node, InboxNews news) {
+        inboxes.hear(node, news);
     }
 
     /** What a node should now do for the groups that it leads. Each is handed out once. */
@@ -338,7 +347,7 @@ public final class ControlLeader {
         long timeS = Math.floorDiv(timeMs, 1000);
         if (timeS > Math.max(tickedS, state.timeS())) {
             tickedS = timeS;
-            decider.tick(timeS);
+            decider.tick(timeS, inboxes.floors());
         }
         return nowMs + 1000 - Math.floorMod(timeMs, 1000);
     }

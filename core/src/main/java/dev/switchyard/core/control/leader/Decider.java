@@ -5,6 +5,7 @@ import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Decision;
+import dev.switchyard.core.timeline.Floors;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -61,9 +62,14 @@ final class Decider {
         return caughtUp;
     }
 
-    void tick(long timeS) {
+    void tick(long timeS, @Nullable Floors floors) {
         ticksOnTheirWayS.add(timeS);
-        log.append(new ControlEntry.Tick(timeS).encode(), () -> ticksOnTheirWayS.remove(Long.valueOf(timeS)));
+        log.append(new ControlEntry.Tick(timeS, floors).encode(), () -> ticksOnTheirWayS.remove(Long.valueOf(timeS)));
+    }
+
+    /** Between two ticks. No decision depends on floors, so none is made void. */
+    void raise(Floors floors) {
+        log.append(new ControlEntry.Tick(0, floors).encode(), () -> {});
     }
 
     void propose(Change change) {

@@ -1,0 +1,133 @@
+package dev.switchyard.core.control.leader;
+
+import dev.switchyard.core.control.Change;
+import dev.switchyard.core.control.ControlState;
+import dev.switchyard.core.control.cluster.InboxNews;
+import dev.switchyard.core.control.cluster.Inboxes.Seat;
+import dev.switchyard.core.control.cluster.NodeReports;
+import dev.switchyard.core.timeline.Floors;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Gives nodes the inboxes that they ask for, and turns what those release into floors. */
+final class InboxKeeper {
+    /** In this time a new inbox elects its owner and registers, or else it is given up. */
+    private static final long OPENS_WITHIN_S = 10;
+
+    /** An inbox that has lost a replica is replaced, since the loss of a second would hold every log. */
+    private static final long REPLACE_AFTER_MS = 10_000;
+
+    private final ControlState state;
+    private final NodeReports census;
+    private final Map<Integer, Floors> released = new HashMap<>();
+    private final Set<String> wanting = new TreeSet<>();
+    private final List<Change> asked = new ArrayList<>();
+
+    InboxKeeper(ControlState state, NodeReports census) {
+        this.state = state;
+        this.census = census;
+    }
+
+    void hear(String node, InboxNews news) {
+        if (news.wanted()) {
+            wanting.add(node);
+        }
+        for (InboxNews.Release release : news.releases()) {
+            Seat seat = state.inboxes().seats().get(release.inbox());
+            if (seat == null) {
+                continue;
+            }
+            released.merge(release.inbox(), release.floors(), Floors::raisedTo);
+            if (release.drained()) {
+                asked.add(new Change.SignOffInbox(release.inbox()));
+            } else if (seat.registeredS() == 0) {
+                asked.add(new Change.RegisterInbox(release.inbox()));
+            }
+        }
+    }
+
+    /** Null while there is no inbox. They are true even if this leader is deposed, or its state lags. */
+    @Nullable
+    Floors floors() {
+        if (state.inboxes().seats().isEmpty()) {
+            return null;
+        }
+        List<Floors> all = new ArrayList<>();
+        // For the inboxes that have yet to register.
+        all.add(Floors.all(state.timeS() + Floors.SLACK_S));
+        state.inboxes().seats().forEach((inbox, seat) -> {
+            if (seat.registeredS() > 0) {
+                Floors first = Floors.all(seat.registeredS() + Floors.SLACK_S);
+                all.add(released.getOrDefault(inbox, first).raisedTo(first));
+            }
+        });
+        return Floors.lowestOf(all);
+    }
+
+    /** Empty unless a log waits that could go on now, ahead of the next tick. */
+    Optional<Floors> overdueFloors() {
+        Floors logged = state.hold().floors();
+        if (logged == null || logged.leastS() >= state.timeS()) {
+            return Optional.empty();
+        }
+        Floors raised = logged.raisedTo(Objects.requireNonNull(floors()));
+        return raised.equals(logged) ? Optional.empty() : Optional.of(raised);
+    }
+
+    /** What is called for since the last look. Nodes repeat their news, so a lost change needs no retry. */
+    List<Change> look(long nowMs) {
+        List<Change> changes = new ArrayList<>(asked);
+        asked.clear();
+        released.keySet().retainAll(state.inboxes().seats().keySet());
+        state.inboxes().seats().forEach((inbox, seat) -> {
+            if (!seat.retired() && isSpent(seat, wanting.remove(seat.owner()), nowMs)) {
+                changes.add(new Change.RetireInbox(inbox));
+            }
+        });
+        wanting.stream()
+                .filter(state::mayPlaceInbox)
+                .forEach(node -> place(node, nowMs).ifPresent(changes::add));
+        wanting.clear();
+        return changes;
+    }
+
+    /** @param ownerWants another, so it does not lead this one */
+    private boolean isSpent(Seat seat, boolean ownerWants, long nowMs) {
+        boolean isOverdue = state.timeS() - seat.placedS() > OPENS_WITHIN_S;
+        return (isOverdue && (ownerWants || seat.registeredS() == 0))
+                || seat.processes().keySet().stream()
+                        .anyMatch(node ->
+                                state.roster().draining(node) || census.silentMs(node, nowMs) > REPLACE_AFTER_MS);
+    }
+
+    /** On the nodes of another group, so that no new pair of failures can hold time. */
+    private Optional<Change> place(String owner, long nowMs) {
+        return state.roster().placement().entrySet().stream()
+                .filter(group -> group.getValue().contains(owner))
+                .filter(group -> group.getValue().stream().allMatch(node -> canHold(node, nowMs)))
+                .min(Comparator.comparing(group -> !group.getKey().isPartition()))
+                .map(group -> {
+                    Map<String, Long> processes = new TreeMap<>();
+                    group.getValue()
+                            .forEach(node -> processes.put(
+                                    node,
+                                    Objects.requireNonNull(census.up(node, nowMs))
+                                            .beat()
+                                            .process()));
+                    return new Change.PlaceInbox(owner, processes);
+                });
+    }
+
+    private boolean canHold(String node, long nowMs) {
+        return census.up(node, nowMs) != null && !state.roster().draining(node) && !census.diskLow(node, nowMs);
+    }
+}

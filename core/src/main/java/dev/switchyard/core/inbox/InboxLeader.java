@@ -1,0 +1,183 @@
+package dev.switchyard.core.inbox;
+
+import dev.switchyard.core.control.cluster.InboxNews;
+import dev.switchyard.core.control.cluster.Inboxes;
+import dev.switchyard.core.timeline.Floors;
+import dev.switchyard.core.timeline.Hold;
+import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.EventFormat;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes an inbox's log: the events that are sure to be in time at their homes, the inbox's time, and at last its stop. One thread
+ * calls it, with a monotonic clock.
+ */
+public final class InboxLeader {
+    private static final int FULL_ENTRY_BYTES = 1024 * 1024;
+    private static final int MAX_UNAPPLIED_BYTES = 16 * 1024 * 1024;
+
+    /** Each takes memory on every replica, however small it is. */
+    private static final int MAX_KEPT_ENTRIES = 200_000;
+
+    private static final long ANSWER_WITHIN_MS = 3_000;
+
+    private record Waiting(BitSet stored, Consumer<Receipt> reply) {}
+
+    /** An entry until it is applied. */
+    private static final class Draft {
+        final List<Bytes> runs = new ArrayList<>();
+        final List<Waiting> waiting = new ArrayList<>();
+        int bytes;
+        long appendedAtMs;
+    }
+
+    private final int inbox;
+    private final InboxState applied;
+    private final Courier courier;
+    private final InboxHost host;
+
+    /** By mark, oldest first. */
+    private final Map<Long, Draft> inFlight = new LinkedHashMap<>();
+
+    private Draft draft = new Draft();
+    private long mark;
+    private long unappliedBytes;
+    private long timeS;
+    private boolean stopping;
+    private boolean resigned;
+    private long askedAtMs;
+
+    InboxLeader(int inbox, InboxState applied, Courier courier, InboxHost host, long nonce, long nowMs) {
+        this.inbox = inbox;
+        this.applied = applied;
+        this.courier = courier;
+        this.host = host;
+        mark = nonce;
+        askedAtMs = nowMs;
+    }
+
+    /** Whether it stores, or will once it has registered. If not, its node needs another inbox. */
+    public boolean isOpen() {
+        return !stopping && !resigned && !applied.isStopped();
+    }
+
+    /** Call {@link #poll} afterwards. The reply comes exactly once. A run that is cut short throws, and stores nothing. */
+    public void store(Bytes run, long nowMs, Consumer<Receipt> reply) {
+        askedAtMs = nowMs;
+        if (!isOpen() || timeS == 0 || !hasRoomFor(run)) {
+            reply.accept(Receipt.nothing());
+            return;
+        }
+        // Its home reaches this inbox's time, and judges the event no later than at logged_by.
+        long earliest =
+                EventFormat.nanos(timeS + Floors.SLACK_S - host.settings().latenessS(), 0);
+        long latest = EventFormat.nanos(timeS + host.settings().maxFutureS(), 0);
+        Runs.Part timely = Runs.pick(run, earliest, latest, courier.floods.pausedBuckets(nowMs));
+        if (timely.places().isEmpty()) {
+            reply.accept(Receipt.nothing());
+            return;
+        }
+        draft.runs.add(timely.run());
+        draft.waiting.add(new Waiting(timely.places(), reply));
+        draft.bytes += timely.run().length();
+        unappliedBytes += timely.run().length();
+        if (draft.bytes >= FULL_ENTRY_BYTES) {
+            append(nowMs);
+        }
+    }
+
+    private boolean hasRoomFor(Bytes run) {
+        return run.length() <= EventFormat.MAX_RUN_BYTES
+                && unappliedBytes < MAX_UNAPPLIED_BYTES
+                && applied.keptBytes() + unappliedBytes < host.limits().diskBytes()
+                && applied.keptEntries() < MAX_KEPT_ENTRIES;
+    }
+
+    /**
+     * Appends and delivers what is due. Call it after anything that changes the log or control's output, and when the returned time comes.
+     *
+     * @param timeline control's own, with nothing held back
+     * @return the monotonic time by which to call again
+     */
+    public long poll(Timeline timeline, Hold hold, Inboxes inboxes, long nowMs) {
+        if (resigned) {
+            return Long.MAX_VALUE;
+        }
+        expire(nowMs);
+        Inboxes.Seat seat = inboxes.seats().get(inbox);
+        long nextS = Math.max(timeS, applied.timeS());
+        // Until its registration the logs were not held, and may have taken a split ahead of the tick that follows it.
+        if (seat != null && seat.registeredS() > 0 && timeline.timeS() > seat.registeredS()) {
+            nextS = Math.max(nextS, timeline.timeS());
+        }
+        boolean stops = (seat != null && seat.retired())
+                || nowMs - askedAtMs > host.limits().idleMs();
+        if (!draft.runs.isEmpty() && (inFlight.isEmpty() || nextS > timeS || stops)) {
+            append(nowMs);
+        }
+        timeS = nextS;
+        stopping |= stops;
+        if (inFlight.isEmpty() && !applied.isStopped() && (timeS > applied.timeS() || stopping)) {
+            append(nowMs);
+        }
+        return courier.poll(timeline, hold.knownFloors(), nowMs);
+    }
+
+    /** For control, about once a second. */
+    public InboxNews.Release release() {
+        long unstoredS = applied.isStopped() ? Long.MAX_VALUE : applied.timeS() + Floors.SLACK_S;
+        return new InboxNews.Release(inbox, courier.floors(unstoredS), applied.isStopped() && courier.isEmpty());
+    }
+
+    private void append(long nowMs) {
+        Draft full = draft;
+        draft = new Draft();
+        full.appendedAtMs = nowMs;
+        long sent = ++mark;
+        inFlight.put(sent, full);
+        host.append(new InboxEntry(timeS, stopping, sent, full.runs).encode(), () -> answer(sent, null));
+        full.runs.clear();
+    }
+
+    /** @param stored null if the entry is void or has no events */
+    void applied(InboxEntry entry, InboxState.@Nullable Stored stored) {
+        if (stored != null) {
+            courier.add(stored, entry.runs());
+        }
+        answer(entry.mark(), stored);
+    }
+
+    private void answer(long entryMark, InboxState.@Nullable Stored stored) {
+        Draft done = inFlight.remove(entryMark);
+        if (done != null) {
+            unappliedBytes -= done.bytes;
+            done.waiting.forEach(each -> each.reply.accept(
+                    stored == null ? Receipt.nothing() : new Receipt(each.stored, stored.loggedByS())));
+        }
+    }
+
+    private void expire(long nowMs) {
+        while (!inFlight.isEmpty()) {
+            Map.Entry<Long, Draft> oldest = inFlight.entrySet().iterator().next();
+            if (!resigned && nowMs - oldest.getValue().appendedAtMs < ANSWER_WITHIN_MS) {
+                return;
+            }
+            answer(oldest.getKey(), null);
+        }
+    }
+
+    void resign() {
+        resigned = true;
+        courier.close();
+        inFlight.put(++mark, draft);
+        draft = new Draft();
+        expire(0);
+    }
+}

@@ -1,0 +1,138 @@
+package dev.switchyard.simulator.node;
+
+import dev.switchyard.core.Log;
+import dev.switchyard.core.inbox.Delivery;
+import dev.switchyard.core.inbox.InboxHost;
+import dev.switchyard.core.inbox.InboxLeader;
+import dev.switchyard.core.inbox.InboxState;
+import dev.switchyard.core.inbox.Receipt;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.simulator.world.ModelLog;
+import dev.switchyard.simulator.world.Replica;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Hosts {@link InboxState} and, while it leads, {@link InboxLeader}. */
+public final class InboxReplica extends Replica<InboxState.TrimPoint> {
+    final int inbox;
+
+    private final Node node;
+    private final InboxGroups groups;
+    private InboxState state = new InboxState();
+    private @Nullable InboxLeader leader;
+    private final Alarm alarm = new Alarm(machine, this::poll);
+    private boolean deleted;
+
+    InboxReplica(Node node, ModelLog<InboxState.TrimPoint> log) {
+        super(node.machine, log);
+        this.node = node;
+        inbox = log.group.inbox();
+        groups = node.cluster.inboxes;
+    }
+
+    @Override
+    protected void restore(InboxState.@Nullable TrimPoint snapshot, boolean ownDisk) {
+        leader = null;
+        alarm.clear();
+        state = snapshot == null ? new InboxState() : new InboxState(snapshot);
+    }
+
+    @Override
+    protected void apply(long index, Bytes entry) {
+        state.apply(index, entry);
+        poll();
+        InboxState.TrimPoint point =
+                world.chance(0.3) ? state.takeTrimPoint(node.hold().knownFloors()) : null;
+        if (point != null) {
+            trim(point.index(), point);
+        }
+    }
+
+    @Override
+    protected void lead(Log appender) {
+        if (!deleted) {
+            leader = state.lead(inbox, new Host(appender), world.random.nextLong(), world.nowMs());
+            poll();
+        }
+    }
+
+    @Override
+    protected void follow() {
+        leader = null;
+        state.follow();
+    }
+
+    void delete() {
+        deleted = true;
+        follow();
+    }
+
+    /** Null unless it leads. */
+    @Nullable
+    InboxLeader leader() {
+        return leader;
+    }
+
+    void store(InboxLeader open, Bytes run, Consumer<Receipt> reply) {
+        open.store(run, world.nowMs(), reply);
+        poll();
+    }
+
+    void poll() {
+        long dueMs = leader == null
+                ? Long.MAX_VALUE
+                : leader.poll(node.timeline(), node.hold(), node.inboxes.known(), world.nowMs());
+        alarm.ringBy(dueMs);
+    }
+
+    private final class Host implements InboxHost {
+        private final Log appender;
+
+        Host(Log appender) {
+            this.appender = appender;
+        }
+
+        @Override
+        public void append(Bytes entry, Runnable onDoubt) {
+            appender.append(entry, onDoubt);
+        }
+
+        @Override
+        public Settings settings() {
+            return node.cluster.charter.settings();
+        }
+
+        @Override
+        public Limits limits() {
+            return groups.limits;
+        }
+
+        @Override
+        public void deliver(Delivery delivery, Consumer<Verdicts> reply) {
+            Runnable failed = () -> reply.accept(Verdicts.of(Verdicts.Outcome.IN_DOUBT));
+            if (groups.cutOffHomes.contains(delivery.home())) {
+                machine.after(world.between(1, 2000), failed);
+            } else {
+                node.cluster.<PartitionReplica, Verdicts>callLeader(
+                        machine,
+                        node.cluster.partitions.get(delivery.home()),
+                        (home, answer) -> home.deliver(delivery, answer),
+                        reply,
+                        failed);
+            }
+        }
+
+        @Override
+        public void read(List<Long> indexes, Consumer<List<Bytes>> entries) {
+            machine.after(
+                    world.hopMs(),
+                    () -> entries.accept(
+                            indexes.get(0) <= trimmedIndex()
+                                    ? List.of()
+                                    : indexes.stream().map(log::get).toList()));
+        }
+    }
+}
