@@ -67,11 +67,32 @@ MISTAKES = {
     "an identity is forgotten at exactly `time + lateness`": [
         ("PartitionState", "settings.latenessS() + 1", "settings.latenessS() - 2"),
     ],
+    "a voucher counts though its log has forgotten identities since": [
+        ("Vouchers", "clear.beforeS >= Math.max(own.rememberedSinceS(), formerlySinceS)", "clear.beforeS >= formerlySinceS"),
+    ],
+    "a voucher counts though a former log has forgotten identities since": [
+        ("Vouchers", "Math.max(own.rememberedSinceS(), formerlySinceS)", "own.rememberedSinceS()"),
+    ],
+    "a listed event is not struck off when a copy counts": [
+        ("LateSweep", "settlements.add(Refusal.settled(atS, keyInList.apply(event.late())));", ""),
+    ],
+    "the late list is never checked again": [
+        ("LateSweep", "return done.hasNews", "return false"),
+    ],
+    "an old backfill is sought only in its present log": [
+        ("HistorySearches", "FormerHomes.andPresent(log, run, routing, settings).stream().toArray()", "new int[] {log}"),
+    ],
+    "a search for an old backfill passes over backfills": [
+        ("IdentitySearch", "if (loggedS >= fromS) {", "if (loggedS >= fromS && !backfilled) {"),
+    ],
+    "a search for an old backfill passes over renewals": [
+        ("IdentitySearch", "seen.setTo(batch.renewed());", ""),
+    ],
     "a ramp ships the code that a repair gave its candidate": [
         ("control/RampRules", "Refusal.ifAny(objectionToBorrowed(state, asked.version()));", ""),
     ],
     "`too_late` never says that it may have counted": [
-        ("Admission", "doubtful ? Verdict.MAY_HAVE_COUNTED : verdict.code()", "verdict.code()"),
+        ("Admission", "doubtful ? judgeForgotten(i) : verdict.code()", "verdict.code()"),
     ],
     "a run is judged without waiting for the disk": [
         ("Admission", "if (search != null) {", "if (false) {"),

@@ -45,6 +45,7 @@ import dev.switchyard.server.ledger.LedgerMemory;
 import dev.switchyard.server.ledger.LedgerService;
 import dev.switchyard.server.ledger.RemoteLedger;
 import dev.switchyard.server.listing.ArchiveSearch;
+import dev.switchyard.server.listing.IdentityHistory;
 import dev.switchyard.server.listing.LogSearch;
 import dev.switchyard.server.listing.TenantEventsRoute;
 import dev.switchyard.server.metrics.FinalityProbe;
@@ -54,6 +55,7 @@ import dev.switchyard.server.overload.PressureGauge;
 import dev.switchyard.server.overload.Turnstile;
 import dev.switchyard.server.partition.IdentityCounts;
 import dev.switchyard.server.partition.IdentityRoutes;
+import dev.switchyard.server.partition.LateEventsHost;
 import dev.switchyard.server.partition.Partitions;
 import dev.switchyard.server.partition.StoredLogs;
 import dev.switchyard.server.partition.WarmUp;
@@ -250,6 +252,11 @@ public final class Node implements AutoCloseable {
         PressureGauge pressure =
                 new PressureGauge(new CoreShortage(), partitions::runsHaveQueued, partitions::ownersLag, Loop::nowMs);
         Turnstile turnstile = new Turnstile(HttpLimits.defaults().bodyRoom(budget) / 2, pressure::pressure);
+        Refusals refusals = new Refusals(config, rpc, caller, control, partitions);
+        LateEventsHost late = new LateEventsHost(
+                partitions, refusals.lateLists(), keep(new IdentityHistory(settings, storedLogs, archive))::search);
+        late.serve(peerPort);
+        watcher.every(1000, late::sweepLists);
         Ingest ingest = keep(new Ingest(
                 config,
                 senders.first(),
@@ -257,12 +264,12 @@ public final class Node implements AutoCloseable {
                 caller.leaders(),
                 control,
                 statuses,
-                new Refusals(config, rpc, caller, control, partitions),
+                refusals,
                 turnstile,
                 pressure,
                 metrics.counting(restore.gated(partitions)),
-                metrics.counting(restore.gated(partitions::backfill)),
-                metrics.counting(restore.gated(partitions::billLate))));
+                metrics.counting(restore.gated(late::backfill)),
+                metrics.counting(restore.gated(late::billLate))));
         RpcServer clientPort = keep(new RpcServer(
                 clientNetwork.loops(), ingest::admits, Ingest.MAX_REQUEST_BYTES, tls == null ? null : tls.server()));
         clientPort.requireVersion(control::knownVersion);

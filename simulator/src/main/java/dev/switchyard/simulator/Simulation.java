@@ -79,6 +79,7 @@ final class Simulation {
     private final @Nullable Simulation earlier;
 
     private @Nullable Traffic traffic;
+    private @Nullable LateBiller lateBiller;
     private boolean troubled;
 
     Simulation(World world, Settings settings, Retention retention, int nodes) {
@@ -219,6 +220,8 @@ final class Simulation {
         }
         new Operator(world, settings, client, referee.decisions).start(() -> troubled, earlier != null);
         new Accountant(this).start(() -> troubled);
+        lateBiller = new LateBiller(this).watch();
+        lateBiller.start(() -> troubled);
         if (world.dwellsOnCorrections || world.chance(0.3)) {
             new Restater(this).start(() -> troubled);
         }
@@ -234,6 +237,9 @@ final class Simulation {
     void recover(Faults faults) {
         troubled = false;
         faults.heal();
+        if (lateBiller != null) {
+            lateBiller.billAll();
+        }
         new Recovery(this).demand();
     }
 

@@ -35,9 +35,13 @@ final class Script {
     private int events;
 
     Script(int partitions) {
+        this(partitions, 7200);
+    }
+
+    Script(int partitions, long logS) {
         world = new World(new SplittableRandom(1), Simulation.START_MS, line -> {});
         Settings settings = Settings.of(List.of(60L, 3600L), 900, 300, 2, partitions);
-        simulation = new Simulation(world, settings, new Retention(7200, Map.of()), 3);
+        simulation = new Simulation(world, settings, new Retention(logS, Map.of()), 3);
         cluster = simulation.cluster;
         until(5);
     }

@@ -17,7 +17,9 @@ import org.junit.jupiter.api.Test;
 
 /** A tenant begins in one of four logs. The referee also fails a `too_late` that denies an event which has counted. */
 class WidenedTenantTest {
-    private final Script script = new Script(4);
+    /** With no log to look a forgotten event up in. */
+    private final Script script = new Script(4, 0);
+
     private final Partitioner narrow = script.simulation.settings.partitioner();
 
     @Test

@@ -36,8 +36,14 @@ public final class SegmentScan {
     /** Of everything that was logged from one time through another. */
     public static SegmentScan ofLogTimes(
             ArchivedLog log, SegmentHeader newest, ReadAhead readAhead, long firstS, long lastS) {
+        return ofLogTimes(log, newest, readAhead, firstS, lastS, BucketSet.ALL);
+    }
+
+    /** Likewise, but of the events that came in time, only some buckets'. */
+    public static SegmentScan ofLogTimes(
+            ArchivedLog log, SegmentHeader newest, ReadAhead readAhead, long firstS, long lastS, BucketSet buckets) {
         SegmentScan scan = new SegmentScan(log, newest, readAhead, true);
-        scan.want(firstS, lastS, BucketSet.ALL);
+        scan.want(firstS, lastS, buckets);
         return scan;
     }
 

@@ -155,7 +155,7 @@ final class Admission {
         if (!findValid()) {
             return Verdicts.split(partitioner, logTimeS);
         }
-        if (closed && intake != Intake.LATE_LIST) {
+        if (closed && !intake.isOfLateList()) {
             // The last backup may be taken already, so only the next cluster can renew an identity.
             return judgeOnlyResends(
                     logTimeS, CLOSED, event -> !needsRenewal(event, logTimeS) || heldThroughS(event) == Long.MIN_VALUE);
@@ -181,7 +181,7 @@ final class Admission {
         acceptNew(codes, logTimeS, draft);
         keepAccepted(codes, unopened);
         Map<Integer, String> details = anyHeldBack ? explainHeldBack(codes) : parking.turnedAway();
-        if (intake != Intake.LATE_LIST && !intake.isFromInbox()) {
+        if (!intake.isOfLateList() && !intake.isFromInbox()) {
             Map<Integer, String> unlisted =
                     refusals.addUntimely(codes, run::reread, logTimeS, room.lateListIsFullFor());
             if (!unlisted.isEmpty()) {
@@ -305,10 +305,16 @@ final class Admission {
             boolean doubtful = verdict == Verdict.TOO_LATE
                     && Math.floorDiv(time, EventFormat.NANOS_PER_SECOND)
                             <= Math.max(forgottenS, lookup.formerlyForgottenThroughS(i));
-            codes[i] = doubtful ? Verdict.MAY_HAVE_COUNTED : verdict.code();
+            codes[i] = doubtful ? judgeForgotten(i) : verdict.code();
             inTime[i] = verdict == Verdict.ACCEPTED;
         }
         return codes;
+    }
+
+    private byte judgeForgotten(int event) {
+        long formerlyS =
+                Math.min(lookup.formerlyRememberedSinceS(), partitioner.widths().sinceS(run.bucket(event)) + 1);
+        return room.vouchers().judge(fingerprints, event, run.timesNanos()[event], identities, formerlyS);
     }
 
     /** One that may have counted has another code, and stays refused. So does one whose time is unset. */

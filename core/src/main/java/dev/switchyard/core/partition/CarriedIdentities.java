@@ -57,7 +57,7 @@ public record CarriedIdentities(List<KeySeeds> keys, long leftS, long latestS, B
         return fingerprints.length() / BYTES_EACH;
     }
 
-    void addTo(Fingerprints list) {
+    public void addTo(Fingerprints list) {
         for (Decoder in = new Decoder(fingerprints); in.hasMore(); ) {
             list.add(in.getFixed(), in.getByte() | in.getMedium() << Byte.SIZE);
         }

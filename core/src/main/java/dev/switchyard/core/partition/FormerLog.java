@@ -13,7 +13,8 @@ final class FormerLog {
 
     private final int log;
     private List<Inquiry.Question> gathered = new ArrayList<>();
-    private Recall.Answer last = new Recall.Answer(new BitSet(), Long.MIN_VALUE, Long.MIN_VALUE, List.of(), 0);
+    private Recall.Answer last =
+            new Recall.Answer(new BitSet(), Long.MIN_VALUE, Long.MIN_VALUE, List.of(), 0, Long.MAX_VALUE);
     private boolean calling;
     private boolean silent;
     private int earlyCalls;

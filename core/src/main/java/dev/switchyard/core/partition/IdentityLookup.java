@@ -39,6 +39,16 @@ public interface IdentityLookup {
     /** An identity whose time is later than this, and that is not found, has never counted. Replicas differ in it. */
     long forgottenThroughS();
 
+    /** It holds every identity that its log has accepted from this log time on. To say a later one only refuses backfills. */
+    default long rememberedSinceS() {
+        return Long.MAX_VALUE;
+    }
+
+    /** An event with this time or an earlier one may have counted in a lost cluster or a lost entry, of which no log has a trace. */
+    default long inheritedThroughS() {
+        return Long.MAX_VALUE;
+    }
+
     /** Forgets the claims that were never added. */
     void dropClaims();
 }

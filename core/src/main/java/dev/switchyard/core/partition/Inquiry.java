@@ -30,6 +30,7 @@ public final class Inquiry implements IdentityLookup.Search {
     private final BitSet found = new BitSet();
     private final BitSet unanswered = new BitSet();
     private final long[] forgottenThroughS;
+    private long rememberedSinceS = Long.MIN_VALUE;
     private int awaited;
     private Runnable done = () -> {};
 
@@ -74,7 +75,17 @@ public final class Inquiry implements IdentityLookup.Search {
         return forgottenThroughS[event];
     }
 
+    long rememberedSinceS() {
+        return rememberedSinceS;
+    }
+
+    /** For a former log that is not asked, since it has forgotten all that it took. */
     void mayBeForgottenThrough(int event, long timeS) {
+        noteForgotten(event, timeS, Long.MAX_VALUE);
+    }
+
+    private void noteForgotten(int event, long timeS, long sinceS) {
+        rememberedSinceS = Math.max(rememberedSinceS, sinceS);
         forgottenThroughS[event] = Math.max(forgottenThroughS[event], timeS);
     }
 
@@ -104,7 +115,7 @@ public final class Inquiry implements IdentityLookup.Search {
         void answered(Recall.Answer answer, int first) {
             int place = first;
             for (int event = events.nextSetBit(0); event >= 0; event = events.nextSetBit(event + 1)) {
-                mayBeForgottenThrough(event, answer.forgottenThroughS());
+                noteForgotten(event, answer.forgottenThroughS(), answer.rememberedSinceS());
                 for (int key = 0; key <= keys.size(); key++) {
                     if (answer.found().get(place++)) {
                         found.set(event);

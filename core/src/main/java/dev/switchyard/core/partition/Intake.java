@@ -9,6 +9,8 @@ public enum Intake {
     BACKFILL_LATER,
     /** As {@link #BACKFILL}, and also into a closed log: their senders were refused, and no longer have them. */
     LATE_LIST,
+    /** Only asks whether late events have counted. None is backfilled or listed. */
+    LATE_CHECK,
     /**
      * As {@link #BACKFILL}, for events that a lost cluster has counted. The run follows a varint with its tick, and is taken at no
      * other, since a copy that was held up would count again. See {@link TickIdentities}.
@@ -29,6 +31,10 @@ public enum Intake {
 
     public boolean isFromInbox() {
         return this == STORED || this == DUE;
+    }
+
+    boolean isOfLateList() {
+        return this == LATE_LIST || this == LATE_CHECK;
     }
 
     public boolean lacksRoom() {

@@ -15,6 +15,7 @@ import java.util.function.Predicate;
  * @param onFull takes a tenant that has been made to wait
  * @param onTooManyNames takes a tenant that waits because of its long names
  * @param lateListIsFullFor takes the tenant of an event that is too late
+ * @param vouchers for late events whose identities would be forgotten
  */
 public record ParkingRoom(
         long limitBytes,
@@ -23,11 +24,33 @@ public record ParkingRoom(
         LongSupplier dictionaryBytes,
         Consumer<String> onFull,
         Consumer<String> onTooManyNames,
-        Predicate<String> lateListIsFullFor) {
+        Predicate<String> lateListIsFullFor,
+        Vouchers vouchers) {
     public static final ParkingRoom UNLIMITED = keeping(Long.MAX_VALUE);
+
+    /** With no vouchers. */
+    public ParkingRoom(
+            long limitBytes,
+            LongSupplier usedBytes,
+            LongSupplier keptBytes,
+            LongSupplier dictionaryBytes,
+            Consumer<String> onFull,
+            Consumer<String> onTooManyNames,
+            Predicate<String> lateListIsFullFor) {
+        this(
+                limitBytes,
+                usedBytes,
+                keptBytes,
+                dictionaryBytes,
+                onFull,
+                onTooManyNames,
+                lateListIsFullFor,
+                new Vouchers(0));
+    }
 
     /** In which no early event waits. */
     public static ParkingRoom keeping(long keptBytes) {
+
         return new ParkingRoom(
                 Long.MAX_VALUE,
                 () -> 0,

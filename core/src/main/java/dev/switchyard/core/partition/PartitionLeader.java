@@ -226,7 +226,7 @@ public final class PartitionLeader {
     }
 
     private Verdict ifLate(Intake intake) {
-        if (intake == Intake.LIVE || intake.isFromInbox()) {
+        if (intake == Intake.LIVE || intake == Intake.LATE_CHECK || intake.isFromInbox()) {
             return Verdict.TOO_LATE;
         }
         boolean hasRoom = unrecorded.size() < MAX_KEPT_BACKFILLS

@@ -3,6 +3,7 @@ package dev.switchyard.core.partition;
 import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import java.util.BitSet;
@@ -25,12 +26,22 @@ public final class Recall {
      * @param forgottenBeforeS see {@link IdentityStore#forgottenBeforeS}
      * @param keys of the earlier clusters, under which it may hold an identity too
      * @param servedSince its served seconds since that widening; 0 if {@link Widenings} has no note of it
+     * @param rememberedSinceS see {@link IdentityLookup#rememberedSinceS}; not sent before cluster version 3
      */
-    record Answer(BitSet found, long forgottenThroughS, long forgottenBeforeS, List<KeySeeds> keys, long servedSince) {
+    record Answer(
+            BitSet found,
+            long forgottenThroughS,
+            long forgottenBeforeS,
+            List<KeySeeds> keys,
+            long servedSince,
+            long rememberedSinceS) {
         Bytes encode() {
             Encoder out = new Encoder().putByte(FORMAT).putBytes(Bytes.of(found.toByteArray()));
             out.putSigned(forgottenThroughS).putSigned(forgottenBeforeS);
             out.putList(keys, key -> key.write(out));
+            if (rememberedSinceS != Long.MAX_VALUE) {
+                return out.putVarint(servedSince).putSigned(rememberedSinceS).bytes();
+            }
             return (servedSince == 0 ? out : out.putVarint(servedSince)).bytes();
         }
 
@@ -44,7 +55,8 @@ public final class Recall {
                     forgottenThroughS,
                     forgottenBeforeS,
                     in.getList(KeySeeds::read),
-                    in.hasMore() ? in.getVarint() : 0);
+                    in.hasMore() ? in.getVarint() : 0,
+                    in.hasMore() ? in.getSigned() : Long.MAX_VALUE);
         }
     }
 
@@ -112,7 +124,9 @@ public final class Recall {
             // A restore adds identities after the widening.
             boolean restores = applied.closed() || !carriedKeys.isEmpty();
             long beforeS = restores ? Long.MIN_VALUE : store.forgottenBeforeS();
-            reply.accept(new Answer(bits, store.forgottenThroughS(), beforeS, carriedKeys, servedSince).encode());
+            long sinceS = applied.clusterVersion() < ClusterVersion.THIRD ? Long.MAX_VALUE : store.rememberedSinceS();
+            reply.accept(
+                    new Answer(bits, store.forgottenThroughS(), beforeS, carriedKeys, servedSince, sinceS).encode());
         }
         return search;
     }

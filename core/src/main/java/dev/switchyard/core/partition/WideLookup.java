@@ -91,6 +91,11 @@ final class WideLookup {
         return inquiry == null ? Long.MIN_VALUE : inquiry.forgottenThroughS(event);
     }
 
+    /** As {@link IdentityLookup#rememberedSinceS}, for all the former logs of the run's events. */
+    long formerlyRememberedSinceS() {
+        return inquiry == null ? Long.MIN_VALUE : inquiry.rememberedSinceS();
+    }
+
     private @Nullable Inquiry inquire(
             Bytes run, Fingerprints identities, List<KeySeeds> keys, Partitioner partitioner) {
         Widths widths = partitioner.widths();

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.zip.CRC32C;
 
 /**
- * One refused attempt, or the news that a late event has since counted.
+ * One refused attempt, the news that a late event has since counted, or a {@link ListCheck}.
  *
  * @param atS the log time then
  * @param code its verdict's, with any flag
@@ -40,7 +40,26 @@ public record Refusal(long atS, byte code, String detail, boolean asText, Bytes 
     }
 
     public boolean isSettled() {
-        return code == Verdict.ADJUSTED.code();
+        return !isAttempt() && !asText;
+    }
+
+    public boolean isCheck() {
+        return !isAttempt() && asText;
+    }
+
+    /** Whether a sender was refused, so that it is neither a settlement nor a check. */
+    public boolean isAttempt() {
+        return code != Verdict.ADJUSTED.code();
+    }
+
+    /** Whether it was too late, and was not said to have perhaps counted. */
+    public boolean hadNeverCounted() {
+        return code == Verdict.TOO_LATE.code();
+    }
+
+    /** For a late event that the list can no longer vouch for. */
+    public Refusal doubted() {
+        return new Refusal(atS, Verdict.MAY_HAVE_COUNTED, detail, asText, event);
     }
 
     public boolean isLate() {

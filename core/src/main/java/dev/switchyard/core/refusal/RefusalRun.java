@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * What a batch appends to one list.
  *
- * @param count how many of the records are refusals, and not {@linkplain Refusal#settled settlements}
+ * @param count how many of the records are refusals, and not {@linkplain Refusal#settled settlements} or checks
  * @param skipped how many more refusals were not kept
  * @param adopted whether they come from the store of a release up to 0.4
  */
@@ -17,7 +17,7 @@ public record RefusalRun(RefusalList list, int count, long skipped, boolean adop
     public static RefusalRun of(RefusalList list, List<Refusal> refusals, long skipped, boolean adopted) {
         Encoder records = new Encoder();
         refusals.forEach(refusal -> refusal.write(records));
-        long count = refusals.stream().filter(refusal -> !refusal.isSettled()).count();
+        long count = refusals.stream().filter(Refusal::isAttempt).count();
         return new RefusalRun(list, (int) count, skipped, adopted, records.bytes());
     }
 

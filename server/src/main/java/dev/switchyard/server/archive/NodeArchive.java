@@ -8,6 +8,7 @@ import dev.switchyard.core.archive.SegmentHeader;
 import dev.switchyard.core.archive.SegmentScan;
 import dev.switchyard.core.archive.WantedEvents;
 import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.storage.objects.ObjectStores;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -38,6 +39,11 @@ public final class NodeArchive implements AutoCloseable {
     public record View(ArchivedLog log, SegmentHeader newest, ReadAhead readAhead) {
         public SegmentScan scan(WantedEvents events) {
             return SegmentScan.of(log, newest, readAhead, events);
+        }
+
+        /** With every identity of those buckets that the log took in between two log times. */
+        public SegmentScan identities(BucketSet buckets, long firstS, long lastS) {
+            return SegmentScan.ofLogTimes(log, newest, readAhead, firstS, lastS, buckets);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.switchyard.server.partition;
 
 import dev.switchyard.core.block.LongNames;
 import dev.switchyard.core.partition.ParkingRoom;
+import dev.switchyard.core.partition.Vouchers;
 import dev.switchyard.core.rows.RowFloods;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.server.ingest.refused.ListRoom;
@@ -23,6 +24,9 @@ final class Parking {
 
     private static final long LEAST_DICTIONARY_BYTES = Replica.GATHERED_BYTES / 2;
 
+    private static final long VOUCHER_BYTES =
+            Math.min(64L << 20, Runtime.getRuntime().maxMemory() / 32);
+
     private Parking() {}
 
     /** @param replicas a live view */
@@ -43,6 +47,7 @@ final class Parking {
                 tenant -> rows.reachedLimit(
                         "Tenant " + tenant + " is past " + LongNames.LIMIT + " or " + RowFloods.LIMIT
                                 + ", so its events get unknown. Its senders may put an id in the meter or in a dimension."),
-                lists::isFullFor);
+                lists::isFullFor,
+                new Vouchers(VOUCHER_BYTES));
     }
 }

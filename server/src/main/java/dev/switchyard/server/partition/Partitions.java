@@ -64,6 +64,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The partition replicas on one node, and the threads that they share. */
 public final class Partitions implements PartitionIngress, LedLists, AutoCloseable {
@@ -235,22 +236,13 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
         return submit(partition, events, Intake.LIVE);
     }
 
-    /** As {@link #submit}, but it backfills what is too late. Its answer waits a little for the adjustments to show. */
-    public CompletableFuture<Verdicts> backfill(int partition, Bytes events) {
-        return backfill(partition, events, Intake.BACKFILL);
-    }
-
-    /** As {@link #backfill}, for events of the late list. */
-    public CompletableFuture<Verdicts> billLate(int partition, Bytes events) {
-        return backfill(partition, events, Intake.LATE_LIST);
-    }
-
     /** For the events of an archive. */
     public CompletableFuture<Verdicts> restore(int partition, long tickS, Bytes events) {
         return submit(partition, new Encoder().putVarint(tickS).putRaw(events).bytes(), Intake.ARCHIVED);
     }
 
-    private CompletableFuture<Verdicts> backfill(int partition, Bytes events, Intake intake) {
+    /** As {@link #submit}, for events that may be too late. Its answer waits a little for their adjustments to show. */
+    CompletableFuture<Verdicts> backfill(int partition, Bytes events, Intake intake) {
         PartitionMachine machine = machines.get(partition);
         CompletableFuture<Void> checked = machine == null ? null : machine.checkForLostEntries();
         if (checked == null) {
@@ -353,8 +345,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
     }
 
     public boolean leads(int partition) {
-        PartitionMachine machine = machines.get(partition);
-        return machine != null && machine.isLeading();
+        return leading(partition) != null;
     }
 
     /** Completes {@code rows} with the answer from a partition that this node holds. */
@@ -399,6 +390,17 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
 
     public CompletableFuture<Widths> widths(int partition) {
         return machine(partition).ask((state, identities) -> state.routing().widths());
+    }
+
+    Shared shared() {
+        return shared;
+    }
+
+    /** Null unless this node leads it. */
+    @Nullable
+    PartitionMachine leading(int partition) {
+        PartitionMachine machine = machines.get(partition);
+        return machine != null && machine.isLeading() ? machine : null;
     }
 
     PartitionMachine machine(int partition) {

@@ -55,6 +55,7 @@ final class Gateway {
 
     final LogForMending forMending;
     final Inheritance inheritance;
+    final LateEventsNode late;
 
     private final Node node;
     private final World world;
@@ -104,6 +105,7 @@ final class Gateway {
         forMending = new LogForMending(ledger::summary, world::nowMs);
         inheritance = new Inheritance(node.cluster.charter, ledger::inheritedThroughS);
         mender = new Mender(restating);
+        late = new LateEventsNode(node);
     }
 
     /** These routes need little of a link, and a new need fails the run. */

@@ -19,7 +19,8 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
 
     private record Print(long high, long low) {}
 
-    private record Generation(long lastIndex, long keepThrough, long latestS, long openedAtS, Set<Print> prints) {}
+    private record Generation(
+            long lastIndex, long keepThrough, long latestS, long openedAtS, long closedAtS, Set<Print> prints) {}
 
     private final World world;
     private final LongSupplier inheritedThroughS;
@@ -30,6 +31,7 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
     private long coveredIndex = -1;
     private long openLatestS = Long.MIN_VALUE;
     private long forgottenThroughS = Long.MIN_VALUE;
+    private long rememberedSinceS;
     private long openedAtS;
     private long served;
 
@@ -72,6 +74,7 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
         closed.stream().filter(generation -> generation.lastIndex <= index).forEach(copy.closed::add);
         copy.coveredIndex = Math.min(index, coveredIndex);
         copy.forgottenThroughS = forgottenThroughS;
+        copy.rememberedSinceS = rememberedSinceS;
         return copy;
     }
 
@@ -142,6 +145,16 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
     }
 
     @Override
+    public long rememberedSinceS() {
+        return rememberedSinceS;
+    }
+
+    @Override
+    public long inheritedThroughS() {
+        return inheritedThroughS.getAsLong();
+    }
+
+    @Override
     public long forgottenBeforeS() {
         return closed.isEmpty() ? openedAtS : closed.get(0).openedAtS;
     }
@@ -155,7 +168,7 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
     public void closeGeneration(long index, long keepThrough, long logTimeS) {
         if (!covers(index)) {
             if (!open.isEmpty()) {
-                closed.add(new Generation(index, keepThrough, openLatestS, openedAtS, open));
+                closed.add(new Generation(index, keepThrough, openLatestS, openedAtS, logTimeS, open));
             }
             open = new HashSet<>();
             openLatestS = Long.MIN_VALUE;
@@ -170,6 +183,7 @@ final class MemoryIdentities implements IdentityStore, IdentityDisk.Saved {
         for (Generation generation : List.copyOf(closed)) {
             if (generation.keepThrough + longerS < served) {
                 forgottenThroughS = Math.max(forgottenThroughS, generation.latestS);
+                rememberedSinceS = Math.max(rememberedSinceS, generation.closedAtS);
                 closed.remove(generation);
             }
         }

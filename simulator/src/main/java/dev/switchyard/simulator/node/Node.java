@@ -8,6 +8,7 @@ import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.control.cluster.Inboxes;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.partition.Vouchers;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Hold;
 import dev.switchyard.core.timeline.Lane;
@@ -56,6 +57,7 @@ public final class Node {
 
     final Cluster cluster;
 
+    final Vouchers vouchers = new Vouchers(1 << 20);
     final List<Replica<?>> replicas = new ArrayList<>();
     final Map<Lane, WorkerReport.Stuck> stuck = new TreeMap<>();
 
@@ -86,6 +88,7 @@ public final class Node {
         config = Config.founding(cluster.charter);
         builds = Map.of();
         stuck.clear();
+        vouchers.clear();
         gateway = null;
         if (cluster.replicasOf(GroupId.partition(0)).stream().anyMatch(replicas::contains)) {
             machine.every(MEND_EVERY_MS, () -> true, () -> gateway().mendIfOnDuty());

@@ -20,6 +20,7 @@ import dev.switchyard.core.partition.ParkingRoom;
 import dev.switchyard.core.partition.PartitionLeader;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.partition.Recall;
+import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.rows.Commit;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
@@ -54,6 +55,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     private final IdentityKey key;
     private final IdentityDisk disk;
     private PartitionState state;
+    private @Nullable IdentityStore identities;
     private @Nullable PartitionLeader leader;
     private @Nullable BackfillHost backfills;
     private final Alarm alarm = new Alarm(machine, this::poll);
@@ -117,7 +119,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     /** Replicas keep none, some or all of their parked events, and workers must reach the same commits from each. */
     private PartitionState stateFrom(@Nullable Snapshot snapshot, boolean cached) {
         Checkpoint from = snapshot == null ? Checkpoint.START : Checkpoint.decode(snapshot.checkpoint);
-        IdentityStore identities = disk.open(snapshot == null ? null : snapshot.identities, appliedIndex(), cached);
+        identities = disk.open(snapshot == null ? null : snapshot.identities, appliedIndex(), cached);
         long keptBytes = List.of(0L, 1_000L, Long.MAX_VALUE).get(world.random.nextInt(3));
         ParkingRoom room = new ParkingRoom(
                 PARKING_BYTES,
@@ -126,7 +128,8 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
                 () -> Long.MAX_VALUE,
                 tenant -> {},
                 tenant -> {},
-                tenant -> false);
+                tenant -> false,
+                node.vouchers);
         return new PartitionState(settings, key, identities, from, List.of(), room);
     }
 
@@ -195,16 +198,14 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
             reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
         } else if (backfill) {
             var unused = node.gateway()
-                    .inheritance
-                    .learn()
-                    .whenComplete((known, failure) -> machine.after(0, () -> {
-                        if (failure != null || leader == null) {
-                            reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
-                        } else {
-                            searchFor(
-                                    leader,
-                                    leader.submit(events, Intake.BACKFILL, machine.wallMs(), world.nowMs(), reply));
+                    .late
+                    .backfills
+                    .judge(partition, events, Intake.BACKFILL)
+                    .whenComplete((verdicts, failure) -> machine.after(0, () -> {
+                        if (failure != null) {
+                            throw new IllegalStateException("a backfill failed", failure);
                         }
+                        reply.accept(verdicts);
                     }));
         } else {
             searchFor(leader, leader.submit(events, machine.wallMs(), world.nowMs(), reply));
@@ -220,6 +221,32 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
             searchFor(
                     leader, leader.submit(delivery.dated(), delivery.intake(), machine.wallMs(), world.nowMs(), reply));
         }
+    }
+
+    void submitLate(Bytes events, Intake intake, Consumer<Verdicts> reply) {
+        var unused = node.gateway()
+                .inheritance
+                .learn()
+                .whenComplete((known, failure) -> machine.after(0, () -> {
+                    if (failure != null || leader == null) {
+                        reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
+                    } else {
+                        searchFor(leader, leader.submit(events, intake, machine.wallMs(), world.nowMs(), reply));
+                    }
+                }));
+    }
+
+    void keep(RefusalRun run, Consumer<Verdicts> reply) {
+        if (leader == null) {
+            reply.accept(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
+        } else {
+            leader.keep(run, world.nowMs(), reply);
+            poll();
+        }
+    }
+
+    IdentityStore identities() {
+        return Objects.requireNonNull(identities);
     }
 
     /** Other runs are judged, and identities are forgotten, while a run waits for the disk. */

@@ -37,6 +37,7 @@ final class PeerPort implements LedLogs {
         this.node = node;
         new LedgerQuestions(this::ask).serve(handlers::put);
         LogQuestions.serve(handlers::put, this);
+        handlers.put(LateEventsNode.METHOD, question -> node.gateway().late.desk.answer(question));
     }
 
     CompletableFuture<Bytes> answer(int method, Bytes body) {

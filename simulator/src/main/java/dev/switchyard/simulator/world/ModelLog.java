@@ -138,7 +138,7 @@ public final class ModelLog<S> {
         return committed.get((int) (index - firstIndex));
     }
 
-    long firstIndex() {
+    public long firstIndex() {
         return firstIndex;
     }
 

@@ -245,7 +245,17 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
 
     @Override
     public long forgottenThroughS() {
-        return Math.max(forgetting.extent().forgottenThroughS(), host.inheritedThroughS.getAsLong());
+        return Math.max(forgetting.extent().forgottenThroughS(), inheritedThroughS());
+    }
+
+    @Override
+    public long inheritedThroughS() {
+        return host.inheritedThroughS.getAsLong();
+    }
+
+    @Override
+    public long rememberedSinceS() {
+        return forgetting.extent().rememberedSinceS();
     }
 
     @Override

@@ -1,8 +1,10 @@
 package dev.switchyard.server.ingest.refused;
 
+import dev.switchyard.core.refusal.ListCheck;
 import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.EventReader;
 import dev.switchyard.storage.refusal.RefusalReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,6 +15,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** One log's list as its readers see it: by key, each identity once. */
 record IndexedList(RefusalReader records, RefusalIndex index, RefusalKeys keys, long forgottenS) {
@@ -89,11 +92,40 @@ record IndexedList(RefusalReader records, RefusalIndex index, RefusalKeys keys, 
         return selected;
     }
 
+    ListCheck check() {
+        return index.checkBefore(records.end());
+    }
+
+    /** See {@link dev.switchyard.core.backfill.late.LateHost#lookUpInList}. */
+    long clearBeforeS(EventReader event) throws IOException {
+        byte[] key = keys.of(event);
+        long[] positions = index.positionsOf(RefusalKeys.rank(key));
+        for (int i = positions.length - 1; i >= 0; i--) {
+            Refusal found = at(positions[i]);
+            long clearBeforeS = found == null ? ListCheck.UNKNOWN_S : check().clearBeforeS(found, positions[i]);
+            if (found != null
+                    && clearBeforeS != ListCheck.UNKNOWN_S
+                    && found.decoded().timeNanos() == event.timeNanos()
+                    && Arrays.equals(keys.of(found), key)) {
+                // No check has looked at a settled one. Earlier records are settled if this one is.
+                return isBilled(found) ? ListCheck.UNKNOWN_S : clearBeforeS;
+            }
+        }
+        return ListCheck.UNKNOWN_S;
+    }
+
+    private @Nullable Refusal at(long position) throws IOException {
+        return position >= records.start() && position < records.end() ? records.at(position) : null;
+    }
+
     /** It stops at the first settlement, since an identity can have very many. */
     boolean isBilled(Refusal late) throws IOException {
+        if (index.isEmpty()) {
+            return false;
+        }
         byte[] key = keys.of(late);
         for (long position : index.positionsOf(RefusalKeys.rank(key))) {
-            Refusal found = position >= records.start() && position < records.end() ? records.at(position) : null;
+            Refusal found = at(position);
             if (found != null
                     && found.isSettled()
                     && found.supersedes(late, forgottenS)
@@ -113,12 +145,17 @@ record IndexedList(RefusalReader records, RefusalIndex index, RefusalKeys keys, 
 
     private Map<byte[], Standing> withRank(long rank) throws IOException {
         Map<byte[], Standing> byKey = new TreeMap<>(RefusalKeys.ORDER);
+        ListCheck check = check();
+        // Once the list is checked, a record's flag says whether it can be billed.
+        long unbillableS = check.equals(ListCheck.NONE) ? forgottenS : Long.MIN_VALUE;
         for (long position : index.positionsOf(rank)) {
-            if (position >= records.start() && position < records.end()) {
-                Refusal refusal = records.at(position);
+            Refusal stored = at(position);
+            if (stored != null) {
+                boolean lost = check.hasLost(stored, position) && !stored.hasBillableTime(forgottenS);
+                Refusal refusal = lost ? stored.doubted() : stored;
                 Standing alone = new Standing(
                         refusal, RefusalKeys.LENGTH + refusal.event().length());
-                byKey.merge(keys.of(refusal), alone, (earlier, later) -> earlier.then(later, forgottenS));
+                byKey.merge(keys.of(refusal), alone, (earlier, later) -> earlier.then(later, unbillableS));
             }
         }
         return byKey;

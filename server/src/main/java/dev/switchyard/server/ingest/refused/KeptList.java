@@ -1,5 +1,6 @@
 package dev.switchyard.server.ingest.refused;
 
+import dev.switchyard.core.refusal.ListCheck;
 import dev.switchyard.core.refusal.ListEnd;
 import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.protocol.Bytes;
@@ -23,10 +24,13 @@ final class KeptList {
     /** Settlements hold their keys, so building it hashes nothing. */
     private SoftReference<RefusalIndex> settlements = new SoftReference<>(null);
 
+    /** The same, for the thread that answers questions. */
+    SoftReference<RefusalIndex> settlementsForSweeps = new SoftReference<>(null);
+
     private @Nullable Unbilled holding;
 
-    /** The event that kept the oldest file when the list had so many settlements. */
-    private record Unbilled(Refusal late, long settlementBytes) {}
+    /** The event that kept the oldest file when the list had so many settlements and checks. */
+    private record Unbilled(Refusal late, boolean vouched, long settlementBytes) {}
 
     KeptList(RefusalFiles files) {
         this.files = files;
@@ -44,7 +48,7 @@ final class KeptList {
     /**
      * Drops the late list's oldest file, unless it is the only one.
      *
-     * @param mustStay whether an event that has not been billed keeps its file
+     * @param mustStay whether an event that has not been billed keeps its file, though no check vouches for it
      * @return the file's records, unless it stays
      */
     Optional<Bytes> dropOldestLate(Predicate<Refusal> mustStay) throws IOException {
@@ -52,7 +56,7 @@ final class KeptList {
         if (!files.hasSeveral()
                 || (holding != null
                         && holding.settlementBytes == end.settlementBytes()
-                        && mustStay.test(holding.late))) {
+                        && (holding.vouched || mustStay.test(holding.late)))) {
             return Optional.empty();
         }
         holding = null;
@@ -73,13 +77,19 @@ final class KeptList {
             }
             IndexedList list = new IndexedList(records, billed, keys, Long.MIN_VALUE);
             long lost = records.dropped() - end.skipped();
+            ListCheck check = list.check();
             for (Decoder in = new Decoder(oldest); in.hasMore(); ) {
+                long position = records.start() + in.position() - oldest.offset();
                 Refusal refusal = Refusal.read(in);
-                if (!refusal.isSettled() && !list.isBilled(refusal)) {
-                    if (mustStay.test(refusal)) {
+                if (refusal.isAttempt() && !list.isBilled(refusal)) {
+                    boolean vouched = !check.equals(ListCheck.NONE)
+                            && check.clearBeforeS(refusal, position) != ListCheck.UNKNOWN_S;
+                    if (vouched || mustStay.test(refusal)) {
                         Bytes own = Bytes.of(refusal.event().copy());
                         holding = new Unbilled(
-                                new Refusal(refusal.atS(), refusal.code(), "", false, own), end.settlementBytes());
+                                new Refusal(refusal.atS(), refusal.code(), "", false, own),
+                                vouched,
+                                end.settlementBytes());
                         return Optional.empty();
                     }
                     lost++;

@@ -99,7 +99,7 @@ final class ListService implements AutoCloseable {
                 .whenComplete((done, failure) -> ended.complete(null));
     }
 
-    private CompletableFuture<Void> append(int log, RefusalRun run) {
+    CompletableFuture<Void> append(int log, RefusalRun run) {
         return led.append(log, run).thenAccept(answer -> {
             if (answer.outcome() != Verdicts.Outcome.JUDGED) {
                 // Its caller then asks again, which does no harm: a listing shows each identity once.
@@ -113,6 +113,18 @@ final class ListService implements AutoCloseable {
 
     private <T> CompletableFuture<T> ask(
             Supplier<CompletableFuture<ReplicaLists.View>> lists, RefusalList list, ReplicaLists.Question<T> question) {
+        return read(lists, view -> view.lists().ask(list, view.ends(), view.forgottenS(), question));
+    }
+
+    interface Reading<T> {
+        T of(ReplicaLists.View view) throws IOException;
+    }
+
+    <T> CompletableFuture<T> read(int log, Reading<T> reading) {
+        return read(() -> led.listsOf(log), reading);
+    }
+
+    private <T> CompletableFuture<T> read(Supplier<CompletableFuture<ReplicaLists.View>> lists, Reading<T> reading) {
         if (!questions.tryAcquire()) {
             return CompletableFuture.failedFuture(
                     new RpcException(RpcException.Kind.FAILED, "too many reads of refused events are waiting"));
@@ -126,7 +138,7 @@ final class ListService implements AutoCloseable {
                                         RpcException.Kind.FAILED, "nobody waits for the answer any more");
                             }
                             try {
-                                return view.lists().ask(list, view.ends(), view.forgottenS(), question);
+                                return reading.of(view);
                             } catch (IOException | MalformedException e) {
                                 throw new RpcException(RpcException.Kind.NOT_LEADER, "the list cannot be read: " + e);
                             }

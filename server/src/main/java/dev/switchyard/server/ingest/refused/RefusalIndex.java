@@ -1,5 +1,6 @@
 package dev.switchyard.server.ingest.refused;
 
+import dev.switchyard.core.refusal.ListCheck;
 import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -9,6 +10,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -19,6 +23,8 @@ import java.util.stream.LongStream;
 final class RefusalIndex {
     static final long NO_RANK = Long.MAX_VALUE;
 
+    private static final int KEPT_CHECKS = 8;
+
     private static final int OFFSET_BITS = Long.SIZE - 1 - RefusalKeys.RANK_BITS;
     private static final long MAX_OFFSET = (1L << OFFSET_BITS) - 1;
 
@@ -26,6 +32,8 @@ final class RefusalIndex {
     private final List<Stretch> stretches = new ArrayList<>();
 
     private final Predicate<Refusal> included;
+    /** The newest few, by position. A question can be about an earlier place in the log than the index has reached. */
+    private final NavigableMap<Long, ListCheck> checks = new TreeMap<>();
 
     private long end;
 
@@ -87,12 +95,26 @@ final class RefusalIndex {
         for (Decoder in = new Decoder(records); in.hasMore(); ) {
             int offset = in.position() - records.offset();
             Refusal record = Refusal.read(in);
-            if (included.test(record)) {
+            if (record.isCheck()) {
+                checks.put(start + offset, ListCheck.of(record));
+                if (checks.size() > KEPT_CHECKS) {
+                    checks.pollFirstEntry();
+                }
+            } else if (included.test(record)) {
                 entries.add(RefusalKeys.rank(keys.of(record)) << OFFSET_BITS | offset);
             }
         }
         return new Stretch(
                 start, start + records.length(), entries.build().sorted().toArray(), new BitSet());
+    }
+
+    ListCheck checkBefore(long position) {
+        Map.Entry<Long, ListCheck> newest = checks.lowerEntry(position);
+        return newest == null ? ListCheck.NONE : newest.getValue();
+    }
+
+    boolean isEmpty() {
+        return stretches.stream().allMatch(stretch -> stretch.entries.length == 0);
     }
 
     long end() {

@@ -1,14 +1,13 @@
 package dev.switchyard.server.ingest.refused;
 
+import dev.switchyard.core.backfill.late.FormerHomes;
 import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.core.refusal.RefusalList;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventReader;
-import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
-import dev.switchyard.protocol.Widths;
 import dev.switchyard.protocol.cloudevents.InvalidEvent;
 import dev.switchyard.routing.PartitionIngress;
 import dev.switchyard.server.NodeConfig;
@@ -29,7 +28,6 @@ import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 
 /** A node's part in the lists: it sends the logs what their leaders do not list by themselves, and serves those that it leads. */
 public final class Refusals implements AutoCloseable {
@@ -45,7 +43,7 @@ public final class Refusals implements AutoCloseable {
     private final ClusterLink link;
     private final int firstLog;
     private final IntSupplier logs;
-    private final Partitioner founded;
+    private final Settings settings;
     private final RemoteLists remote;
     private final ListService service;
     private final OldLists oldLists;
@@ -60,7 +58,7 @@ public final class Refusals implements AutoCloseable {
         this.link = link;
         firstLog = ThreadLocalRandom.current().nextInt(Settings.MAX_PARTITIONS);
         logs = () -> link.timeline().routing().logs(config.charter().settings());
-        founded = config.charter().settings().partitioner();
+        settings = config.charter().settings();
         remote = new RemoteLists(caller);
         service = new ListService(led);
         oldLists = new OldLists(config, peers, link::members, remote, logs);
@@ -108,6 +106,10 @@ public final class Refusals implements AutoCloseable {
         return listing;
     }
 
+    public LateLists lateLists() {
+        return new LateLists(service);
+    }
+
     RemoteLists remote() {
         return remote;
     }
@@ -139,22 +141,8 @@ public final class Refusals implements AutoCloseable {
                 .completeOnTimeout(inDoubt, RemoteLists.PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    /** A refusal stays in the log that made it. These may have had the events before a split, or before their buckets were widened. */
     private BitSet formerLogs(int log, Bytes events) {
-        Widths widths = link.timeline().routing().widths();
-        Partitioner present = founded.withLogs(logs.getAsInt()).with(widths);
-        BitSet former = new BitSet();
-        former.set(log);
-        for (EventReader event = new EventReader(events); !widths.isEmpty() && event.next(); ) {
-            long idHash = Partitioner.idHash(event.array(), event.idOffset(), event.idLength());
-            for (int ever = widths.ever(event.bucket()); Integer.bitCount(ever) > 1; ever &= ever - 1) {
-                former.set(present.logAtWidth(event.bucket(), idHash, Integer.lowestOneBit(ever)));
-            }
-        }
-        for (int each : former.stream().toArray()) {
-            IntStream.iterate(founded.logs(), count -> count <= each, count -> 2 * count)
-                    .forEach(count -> former.set(each % count));
-        }
+        BitSet former = FormerHomes.andPresent(log, events, link.timeline().routing(), settings);
         former.clear(log);
         return former;
     }

@@ -2,6 +2,7 @@ package dev.switchyard.server.ingest.refused;
 
 import dev.switchyard.core.refusal.ListEnd;
 import dev.switchyard.core.refusal.ListEnds;
+import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.core.refusal.RefusalList;
 import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.protocol.DamageException;
@@ -77,11 +78,28 @@ public final class ReplicaLists implements AutoCloseable {
         KeptList kept = kept(list);
         RefusalIndex index = Objects.requireNonNullElseGet(kept.index.get(), () -> new RefusalIndex(any -> true));
         kept.index = new SoftReference<>(index);
-        RefusalKeys keys = new RefusalKeys();
-        try (RefusalReader records = kept.files.read(through.of(list))) {
-            IndexedList indexed = new IndexedList(records, index, keys, forgottenS);
+        return read(list, through, index, forgottenS, indexed -> {
             indexed.catchUp();
             return question.ask(indexed);
+        });
+    }
+
+    /** As {@link #ask}, of the late list with an index of its settlements alone. Building that hashes nothing. */
+    <T> T askWithSettlements(ListEnds through, Question<T> question) throws IOException {
+        KeptList kept = kept(RefusalList.LATE);
+        RefusalIndex index = Objects.requireNonNullElseGet(
+                kept.settlementsForSweeps.get(), () -> new RefusalIndex(Refusal::isSettled));
+        kept.settlementsForSweeps = new SoftReference<>(index);
+        return read(RefusalList.LATE, through, index, Long.MIN_VALUE, indexed -> {
+            index.catchUp(indexed.records(), indexed.keys());
+            return question.ask(indexed);
+        });
+    }
+
+    private <T> T read(RefusalList list, ListEnds through, RefusalIndex index, long forgottenS, Question<T> question)
+            throws IOException {
+        try (RefusalReader records = kept(list).files.read(through.of(list))) {
+            return question.ask(new IndexedList(records, index, new RefusalKeys(), forgottenS));
         } catch (IOException | MalformedException e) {
             reportIfDamage(e);
             throw e;

@@ -51,7 +51,7 @@ final class TenantBytes {
         for (Decoder in = new Decoder(records); in.hasMore(); ) {
             int from = in.position();
             Refusal refusal = Refusal.read(in);
-            if (!refusal.isSettled()) {
+            if (refusal.isAttempt()) {
                 String tenant = refusal.decoded().tenant();
                 for (int row = 0; row < ROWS; row++) {
                     counts.addAndGet(place(tenant, row), sign * (in.position() - from));

@@ -4,6 +4,7 @@ import static dev.switchyard.core.refusal.RefusalList.LATE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.switchyard.core.refusal.ListCheck;
 import dev.switchyard.core.refusal.ListEnds;
 import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.core.refusal.RefusalRun;
@@ -247,6 +248,50 @@ class ReplicaListsTest {
         assertThat(page.readTo()).isNull();
         log.append(false, late("t", "id-7", 3, BILLABLE, Bytes.EMPTY));
         assertThat(log.all(null, 10)).map(late -> late.decoded().id()).containsExactlyInAnyOrder("id-0", "id-7");
+    }
+
+    @Test
+    void anEventThatACheckVouchesForIsNeverDroppedThoughItsTimeIsForgotten() throws IOException {
+        Log log = new Log();
+        log.appendLarge(300, false);
+        log.append(false, new ListCheck(50, 0, log.ends.late().bytes()).toRecord());
+        fit(EVENT_S, log);
+        assertThat(log.all(null, 100)).hasSize(300);
+
+        log.append(false, new ListCheck(60, 2, log.ends.late().bytes()).toRecord());
+        fit(EVENT_S, log);
+        assertThat(log.page(null, null, 1).dropped()).isPositive();
+    }
+
+    @Test
+    void aCheckSpeaksOnlyForTheUnsettledEventsThatItHasSeen() throws IOException {
+        Log log = new Log();
+        List<Refusal> late = List.of(
+                late("t", "lost", 1, BILLABLE, Bytes.EMPTY),
+                late("t", "clear", 5, BILLABLE, Bytes.EMPTY),
+                late("t", "settled", 5, BILLABLE, Bytes.EMPTY),
+                late("t", "flagged", 5, Verdict.MAY_HAVE_COUNTED, Bytes.EMPTY),
+                late("t", "unseen", 6, BILLABLE, Bytes.EMPTY));
+        log.append(false, late.subList(0, 4).toArray(Refusal[]::new));
+        ListEnds unchecked = log.ends;
+        log.append(false, late.get(4), Refusal.settled(40, new RefusalKeys().of(late.get(2))));
+        log.append(false, new ListCheck(50, 2, unchecked.late().bytes()).toRecord());
+
+        assertThat(clearBeforeS(log, log.ends, late)).containsExactly(0L, 50L, 0L, 0L, 6L);
+        assertThat(clearBeforeS(log, unchecked, late)).containsExactly(1L, 5L, 5L, 0L, 0L);
+        RefusalPage page = log.lists.ask(
+                LATE, log.ends, EVENT_S, list -> list.page(new RefusalQuery(LATE, null, null, 10, 1 << 20, 1)));
+        assertThat(page.entries().stream().map(RefusalPage.Entry::refusal).filter(Refusal::hadNeverCounted))
+                .map(shown -> shown.decoded().id())
+                .containsExactlyInAnyOrder("clear", "unseen");
+    }
+
+    private static List<Long> clearBeforeS(Log log, ListEnds through, List<Refusal> late) throws IOException {
+        List<Long> timesS = new ArrayList<>();
+        for (Refusal each : late) {
+            timesS.add(log.lists.ask(LATE, through, EVENT_S, list -> list.clearBeforeS(each.decoded())));
+        }
+        return timesS;
     }
 
     private void fit(long forgottenS, Log... logs) {
