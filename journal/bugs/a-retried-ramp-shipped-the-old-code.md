@@ -13,9 +13,10 @@ names, once its build has loaded. While any is left, the version gets no more tr
 | --- | --- |
 | Refuse a candidate whose code equals the base's | Ramping a twin is a fair rehearsal. And once `v3` is the base, `v2` with `v1`'s code would pass. |
 | Let `ramp start` put the version's own build back | That is the build that the guard found wrong, its jar may be gone, and a ramp would hide a patch. |
+| Refuse after an operator's `patch --like` too | It was tried first. Three existing tests ramp after such a patch, as 0.6's manual allows, and the operator has named the code. The ramp's reply and `status` now say whose it is. A pipeline that retries after that patch, and reads only exit codes, still ships the base's code. |
 | Let a patch start from the version's own last build | It changes what a documented command does, silently. |
 
-**Limit.** The field needs cluster version 3. For a build that was replaced before, control looks in the trail. That covers the guard and
-`rollback --recompute`, but not `patch --like`, `status` does not show it, and any patch that changes the code lifts it.
+**Limit.** The field needs cluster version 3. For a build that was replaced before, control looks in the trail. Then `status`
+does not show it, and any patch that changes the code lifts it.
 
 **Test.** `BorrowedCodeTest`.

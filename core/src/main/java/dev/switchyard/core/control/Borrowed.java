@@ -10,14 +10,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The parts of a version's build that a rollback took from another version, in place of its own. While any is left, a ramp to
- * the version would ship the old code under the new name.
+ * The parts of a version's build that were taken from another version, in place of its own. While any is left, a ramp to
+ * the version ships the old code under the new name.
  *
  * @param from the version that they came from
  * @param jar whether its own jar was another one
  * @param settings the keys for which it had other values, or none
+ * @param chosen whether an operator named that code with {@code patch --like}, so that a ramp only says so and is not refused
  */
-public record Borrowed(String from, boolean jar, List<String> settings) {
+public record Borrowed(String from, boolean jar, List<String> settings, boolean chosen) {
     private static final int MOST_KEYS_NAMED = 5;
 
     /** Once the version runs the model's code. A trial is its own code too, though it never ran. */
@@ -34,7 +35,19 @@ public record Borrowed(String from, boolean jar, List<String> settings) {
                             own.settings().get(key), taken.settings().get(key)))
                     .forEach(keys::add);
         }
-        return new Borrowed(model.name(), jar, List.copyOf(keys));
+        return new Borrowed(model.name(), jar, List.copyOf(keys), false);
+    }
+
+    Borrowed chosen(boolean byOperator) {
+        return new Borrowed(from, jar, settings, byOperator);
+    }
+
+    /** For the reply to a ramp. */
+    static String clause(JobVersion version) {
+        Borrowed borrowed = version.borrowed();
+        return borrowed != null && borrowed.any()
+                ? "; %s runs %s's code, and not what it was deployed with".formatted(version.name(), borrowed.from)
+                : "";
     }
 
     /** What a patch names is the operator's choice, even if it is what the version runs already. */
@@ -44,7 +57,8 @@ public record Borrowed(String from, boolean jar, List<String> settings) {
                 jar && patch.jarSha256() == null,
                 settings.stream()
                         .filter(key -> !patch.settings().containsKey(key))
-                        .toList());
+                        .toList(),
+                chosen);
     }
 
     public boolean any() {
@@ -55,7 +69,9 @@ public record Borrowed(String from, boolean jar, List<String> settings) {
     public static @Nullable String objection(ControlState state, JobVersion version) {
         Borrowed borrowed = version.borrowed();
         if (borrowed != null) {
-            return borrowed.any() ? objection(version.name(), borrowed.from, borrowed.options()) : null;
+            return borrowed.any() && !borrowed.chosen
+                    ? objection(version.name(), borrowed.from, borrowed.options())
+                    : null;
         }
         // Before cluster version 3, only the trail says so.
         String patched = version.name() + " to " + VersionRules.describe(version.build()) + VersionRules.LIKE;
@@ -69,7 +85,7 @@ public record Borrowed(String from, boolean jar, List<String> settings) {
     }
 
     private static String objection(String version, String from, String options) {
-        return ("%s has had %s's code since a rollback or patch --like, so a ramp would not ship its own;"
+        return ("%s has had %s's code since its rollback, so a ramp would not ship its own;"
                         + " deploy under a new name, or first run: switchyard patch %s %s")
                 .formatted(version, from, version, options);
     }

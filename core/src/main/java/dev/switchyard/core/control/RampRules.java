@@ -110,7 +110,7 @@ public final class RampRules {
         return caught != null ? caught : objectionToBorrowed(state, step.version());
     }
 
-    public static @Nullable String objectionToBorrowed(ControlState state, String version) {
+    private static @Nullable String objectionToBorrowed(ControlState state, String version) {
         return Borrowed.objection(state, VersionRules.deployed(state.config, version));
     }
 
@@ -129,7 +129,8 @@ public final class RampRules {
         Outcome reply = Outcome.done(
                 "%s goes to %s at %s, unless another step or a rollback comes first"
                                 .formatted(step.version(), Words.percent(step.percent()), step.at())
-                        + endingLevels(step),
+                        + endingLevels(step)
+                        + borrowedCode(step.version()),
                 Map.of("effective_from", Objects.requireNonNull(step.at())));
         var until =
                 new Command.RampSet(step.version(), percentSoFar(state.config), step.by(), step.first(), step.last());
@@ -180,12 +181,15 @@ public final class RampRules {
         fields.put("steps", plan.steps());
         Outcome reply = Outcome.done(
                 "%s runs in shadow from %s, then goes to %s over %s%s"
-                        .formatted(
-                                start.version(),
-                                Words.time(plan.startS()),
-                                plan.steps().stream().map(Words::percent).collect(Collectors.joining(", ")),
-                                Durations.format(start.overS()),
-                                start.at() == null ? "" : ", from " + start.at()),
+                                .formatted(
+                                        start.version(),
+                                        Words.time(plan.startS()),
+                                        plan.steps().stream()
+                                                .map(Words::percent)
+                                                .collect(Collectors.joining(", ")),
+                                        Durations.format(start.overS()),
+                                        start.at() == null ? "" : ", from " + start.at())
+                        + borrowedCode(start.version()),
                 fields);
         var step = new Command.RampSet(
                 start.version(),
@@ -405,8 +409,13 @@ public final class RampRules {
                                         Words.percent(step.percent()),
                                         buckets,
                                         Words.time(epoch.effectiveFromS()))
-                        + endingLevels(step),
+                        + endingLevels(step)
+                        + borrowedCode(step.version()),
                 epochFields(epoch));
+    }
+
+    private String borrowedCode(String version) {
+        return Borrowed.clause(VersionRules.deployed(state.config, version));
     }
 
     private String endingLevels(Command.RampSet step) {

@@ -88,6 +88,7 @@ final class RecomputeRules {
         if (!copies().canHoldCopiesOf(version, order)) {
             // A build on trial can wait for that, with the version's own windows held.
             patch(patch, order);
+            versions.imposeTrial(version);
             return recomputing(reply, version);
         }
         Build before = state.config.builds().get(version);

@@ -70,14 +70,10 @@ final class VersionRules {
         Borrowed borrowed = borrowedAfter(version, patch);
         if (trial != null && sameCode(trial, build)) {
             build = trial;
-            if (patch.like() == null) {
-                update(version.trying(trial, borrowed));
-            }
+            update(version.trying(trial, borrowed));
         } else if (trial == null && sameCode(version.build(), build)) {
             build = version.build();
-            if (patch.like() == null) {
-                update(version.borrowing(borrowed));
-            }
+            update(version.borrowing(borrowed));
         } else {
             state.config = state.config.withVersion(version.trying(build, borrowed));
             state.note(actor, "patch", version.name() + " to " + describe(build), null);
@@ -91,20 +87,20 @@ final class VersionRules {
         }
     }
 
-    /** A patch like the version that it was to replace is a rollback by other means. One like any other is a choice of code. */
     private @Nullable Borrowed borrowedAfter(JobVersion version, Command.Patch patch) {
-        String like = patch.like();
-        if (like == null) {
+        if (patch.like() == null) {
             return version.borrowed() == null ? null : version.borrowed().without(patch);
         }
-        Ramp ramp = state.config.ramp();
-        JobVersion model = deployed(state.config, like);
-        boolean goesBack = like.equals(state.config.base())
-                || (ramp != null
-                        && ramp.candidate().equals(version.name())
-                        && ramp.from().equals(like))
-                || (model.borrowed() != null && model.borrowed().any());
-        return goesBack ? borrowed(version, model) : null;
+        Borrowed taken = borrowed(version, deployed(state.config, patch.like()));
+        return taken == null ? null : taken.chosen(true);
+    }
+
+    /** Says that the version's trial comes from a rollback, though a patch has begun it. */
+    void imposeTrial(String name) {
+        JobVersion version = deployed(state.config, name);
+        if (version.trial() != null && version.trialBorrowed() != null) {
+            update(version.trying(version.trial(), version.trialBorrowed().chosen(false)));
+        }
     }
 
     private @Nullable Borrowed borrowed(JobVersion version, JobVersion model) {

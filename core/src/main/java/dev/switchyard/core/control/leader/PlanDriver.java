@@ -80,8 +80,7 @@ final class PlanDriver {
             return Optional.empty();
         }
         if (!plan.hasNextStep()) {
-            waiting = RampRules.objectionToBorrowed(state, ramp.candidate());
-            return waiting == null ? Optional.of(new Change.Finish(revision)) : Optional.empty();
+            return Optional.of(new Change.Finish(revision));
         }
         waiting = RampRules.objectionToRise(state, plan.nextStep());
         if (waiting != null

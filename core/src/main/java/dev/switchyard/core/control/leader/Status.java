@@ -79,7 +79,7 @@ public record Status(
      * @param busyUntil for a draining version, the log time at which its last window seals
      * @param levels those that its build defines
      * @param addedLevels only for the first version: those of them that it has not had ever since the cluster opened
-     * @param borrowedFrom the version whose jar or settings it runs in place of its own, so that it cannot be ramped
+     * @param borrowedFrom the version whose jar or settings it runs in place of its own
      */
     public record Version(
             String name,

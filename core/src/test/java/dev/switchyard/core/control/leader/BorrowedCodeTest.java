@@ -52,16 +52,13 @@ class BorrowedCodeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"the guard", "rollback --recompute", "patch --like"})
+    @ValueSource(strings = {"the guard", "rollback --recompute"})
     void aRetryIsRefusedOnceTheCandidateHasTheBasesBuild(String cause) {
         rampHalfWay();
-        switch (cause) {
-            case "the guard" -> theGuardRepairs();
-            case "rollback --recompute" -> rig.done(new Command.Rollback(true));
-            default -> {
-                rig.done(new Command.Rollback());
-                rig.done(LIKE_BASE);
-            }
+        if (cause.equals("the guard")) {
+            theGuardRepairs();
+        } else {
+            rig.done(new Command.Rollback(true));
         }
         rig.failOver();
         rig.run(3);
@@ -123,21 +120,18 @@ class BorrowedCodeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(doubles = {50, 100})
-    void aPlanWaitsWhileItsCandidateIsPatchedLikeTheBase(double percent) {
+    @ValueSource(booleans = {false, true})
+    void afterAnOperatorsOwnPatchLikeTheBaseARampGoesAheadAndSaysWhoseCodeItIs(boolean repairedFirst) {
         rampHalfWay();
-        rig.runUntil(() -> rig.ramp().percent() == percent);
-        rig.done(new Command.Pause());
+        if (repairedFirst) {
+            theGuardRepairs();
+        }
+        rig.done(new Command.Rollback());
         rig.done(LIKE_BASE);
-        rig.done(new Command.Resume());
-        rig.run(300);
 
-        assertThat(rig.ramp().phase()).isEqualTo(Phase.RAMPING);
-        assertThat(rig.ramp().percent()).isEqualTo(percent);
-        assertThat(rig.ramp().waiting()).contains(CAUSE);
-
-        rig.done(new Command.Patch("v2", JAR, Map.of("scale", "1"), null));
-        rig.runUntil(() -> rig.ramp().phase() == Phase.COMPLETE);
+        assertThat(lenderInStatus()).isEqualTo("v1");
+        assertThat(List.of(PLAN, STEP))
+                .allSatisfy(command -> assertThat(rig.done(command).message()).contains("v2 runs v1's code"));
     }
 
     @Test
