@@ -41,12 +41,15 @@ public final class EventFormat {
     public static final int WIDE = -2;
 
     public static final int HEAD_BYTES = 3 * Long.BYTES;
-    static final int SIZES_AT = 2 * Long.BYTES;
+    public static final int SIZES_AT = 2 * Long.BYTES;
 
     /** In the place of sizes, after a run's last event. */
     static final long PIECES_FOLLOW = -1;
 
-    static final int UUID_CHARS = 36;
+    /** In the place of the first event's sizes, in a run that is no rows but a block. No row has its scale. */
+    public static final long BLOCK_FOLLOWS = 0xB1_0000_0000L;
+
+    public static final int UUID_CHARS = 36;
 
     private static final long MAX_SECONDS = Long.MAX_VALUE / NANOS_PER_SECOND - 1;
 
@@ -155,7 +158,7 @@ public final class EventFormat {
                         >= 0;
     }
 
-    private static boolean hasUuidDashes(byte[] id, int at, int length) {
+    public static boolean hasUuidDashes(byte[] id, int at, int length) {
         return length == UUID_CHARS
                 && id[at + 8] == '-'
                 && id[at + 13] == '-'
@@ -164,7 +167,7 @@ public final class EventFormat {
     }
 
     /** The four characters on each side of a dash. */
-    private static long aroundDash(byte[] id, int dash) {
+    public static long aroundDash(byte[] id, int dash) {
         return (Decoder.fixedAt(id, dash - 4) & 0xFFFFFFFFL) | Decoder.fixedAt(id, dash + 1) << 32;
     }
 }

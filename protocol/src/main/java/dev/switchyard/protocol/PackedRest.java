@@ -56,7 +56,7 @@ public final class PackedRest {
         return (2 * plainBytes + 4) / 5;
     }
 
-    static int mostPlainBytes(int eventBytes) {
+    public static int mostPlainBytes(int eventBytes) {
         return 5 * eventBytes / 2;
     }
 }

@@ -41,7 +41,7 @@ public class Piece {
     private final Bytes text;
     private final @Nullable HexPattern pattern;
 
-    protected Piece(Bytes definition) {
+    public Piece(Bytes definition) {
         Decoder parts = new Decoder(definition);
         kind = parts.getByte();
         if (kind > JSON) {

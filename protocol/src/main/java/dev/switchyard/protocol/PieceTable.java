@@ -70,6 +70,11 @@ public final class PieceTable {
         return definitions.bytes();
     }
 
+    public synchronized Bytes definition(int number) {
+        return new Decoder(new Bytes(definitions.array(), ends[number - 1], ends[number] - ends[number - 1]))
+                .getBytes();
+    }
+
     /** What must follow a run's last event: its {@link RunPieces}, unless it needs none. */
     public Bytes ending(Bytes events) {
         BitSet wanted = allIfFewerBytesThan(events.length() / SMALL_PART);

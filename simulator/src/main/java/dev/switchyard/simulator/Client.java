@@ -114,7 +114,7 @@ final class Client {
         cluster.callLeader(
                 machine,
                 cluster.partitions.get(partition),
-                (leader, reply) -> leader.submit(Usage.encode(run), backfill, verdicts -> {
+                (leader, reply) -> leader.submit(Usage.asSent(run, backfill), backfill, verdicts -> {
                     referee.judged(run, verdicts);
                     reply.accept(verdicts);
                 }),

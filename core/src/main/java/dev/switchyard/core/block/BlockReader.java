@@ -8,7 +8,6 @@ import dev.switchyard.protocol.EventFormat;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Map;
-import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,19 +23,16 @@ public final class BlockReader {
     private final EventBlock block;
     private final Dictionary names;
     private final int count;
-    private final PackedNumbers series;
-    private final PackedNumbers sources;
-    private final long timeUnitNanos;
-    private final PackedNumbers times;
-    private final PackedNumbers scales;
-    private final PackedNumbers digits;
-    private final Bytes wideAmounts;
-    private final PackedNumbers idLengths;
-    private final Bytes storedIds;
+    final PackedNumbers series;
+    final PackedNumbers sources;
+    final long timeUnitNanos;
+    final PackedNumbers times;
+    final PackedNumbers scales;
+    final PackedNumbers digits;
+    final Bytes wideAmounts;
     private final Bytes lastColumns;
     private final Amount value = new Amount();
-    private @Nullable Bytes wholeIds;
-    private int @Nullable [] idStarts;
+    private @Nullable IdColumn ids;
     private @Nullable RestReader rests;
 
     private int first;
@@ -63,8 +59,6 @@ public final class BlockReader {
         scales = new PackedNumbers(in, count);
         digits = new PackedNumbers(in, count);
         wideAmounts = in.getBytes();
-        idLengths = new PackedNumbers(in, count);
-        storedIds = in.getBytes();
         lastColumns = in.getRest();
     }
 
@@ -154,28 +148,25 @@ public final class BlockReader {
     public void fingerprintAll(IdentityKey key, Fingerprints into) {
         long[] bySeries = names.series().hashes(key.series);
         long[] bySource = names.sources().hashes(key.source);
-        IdentityParts parts = new IdentityParts(Math.min(count, MAX_STRETCH));
-        Bytes ids = ids();
-        int idStart = ids.offset();
-        while (nextStretch() > 0) {
-            prefetch(bySeries);
-            parts.clear();
-            for (int event = stretchStart; event < stretchEnd; event++) {
-                int name = 2 * series.getInt(event);
-                int source = 2 * sources.getInt(event);
-                long high = bySeries[name] + bySource[source];
-                long low = bySeries[name + 1] + bySource[source + 1];
-                idStart += parts.add(high, low, idStart, idLengths.getInt(event));
+        IdentityParts parts = new IdentityParts();
+        int[] seriesNumbers = new int[Math.min(count, MAX_STRETCH)];
+        int[] sourceNumbers = new int[seriesNumbers.length];
+        for (int events = nextStretch(); events > 0; events = nextStretch()) {
+            for (int i = 0; i < events; i++) {
+                seriesNumbers[i] = series.getInt(stretchStart + i);
+                sourceNumbers[i] = sources.getInt(stretchStart + i);
             }
-            parts.fingerprint(key, ids.array(), into);
+            prefetch(seriesNumbers, events, bySeries);
+            parts.read(ids(), stretchStart, events);
+            parts.fingerprint(key, seriesNumbers, bySeries, sourceNumbers, bySource, into);
         }
     }
 
     /** Loads that do not depend on each other overlap, while look-ups would each wait for memory in turn. */
-    private void prefetch(long[] bySeries) {
+    private void prefetch(int[] numbers, int events, long[] bySeries) {
         long sum = 0;
-        for (int event = stretchStart; event < stretchEnd; event++) {
-            sum += bySeries[2 * series.getInt(event)];
+        for (int i = 0; i < events; i++) {
+            sum += bySeries[2 * numbers[i]];
         }
         touched = sum;
     }
@@ -210,17 +201,7 @@ public final class BlockReader {
     }
 
     private Amount readAmount(int event, Amount into) {
-        int scale = scales.getInt(event);
-        if (scale >= 0) {
-            return into.set(digits.get(event), scale);
-        }
-        if (scale == ColumnWriter.ABSENT) {
-            return into.setAbsent();
-        }
-        Decoder in = new Decoder(wideAmounts);
-        in.skip(digits.getInt(event));
-        into.read(in);
-        return into;
+        return EventColumns.readAmount(scales.getInt(event), digits.get(event), wideAmounts, into);
     }
 
     public Bytes tenantBytes() {
@@ -240,56 +221,53 @@ public final class BlockReader {
     }
 
     public String id() {
-        return EventFormat.idText(ids().array(), idOffset(), idLength(at), hasPackedId(at));
+        Bytes id = ids().spelled(at);
+        return EventFormat.idText(id.array(), 0, id.length(), ids().storedLength(at) == 0);
     }
 
-    private int idOffset() {
-        int[] starts = idStarts == null ? findIdStarts() : idStarts;
-        idStarts = starts;
-        return ids().offset() + starts[at];
+    private IdColumn ids() {
+        if (ids == null) {
+            IdColumn read = new IdColumn();
+            read.growTo(count);
+            readIds(read);
+            ids = read;
+        }
+        return ids;
     }
 
-    /** With the pieces of this block's rests, which a block of an old format defines only once they are read. */
+    /** Returns a decoder that stands after them. */
+    Decoder readIds(IdColumn into) {
+        Decoder in = new Decoder(lastColumns);
+        if (block.older()) {
+            PieceFormat.readIds(in, count, block.shapes() == null, into);
+        } else {
+            into.read(in, count);
+        }
+        return in;
+    }
+
+    /** @param in stands after the ids */
+    void readRests(Decoder in, RestColumn into) {
+        if (block.shapes() != null) {
+            names.shapes().readRests(in, count, into);
+        } else if (block.older()) {
+            PieceFormat.readRests(in, count, names.pieces(), into);
+        } else {
+            into.read(in, count);
+        }
+    }
+
     Dictionary names() {
-        rests();
         return names;
     }
 
-    int sourceNumber() {
-        return sources.getInt(at);
+    boolean isOlder() {
+        return block.older();
     }
 
-    /** @param pieces from the place of a piece among this dictionary's definitions to its place among the writer's */
-    void copyAllButNames(ColumnWriter into, IntUnaryOperator pieces) {
-        into.addTime(timeNanos());
-        into.addAmount(value());
-        into.ids.add(ids().array(), idOffset(), idLengths.getInt(at));
-        into.rests.addCopy(rests(), at, pieces);
-    }
-
-    private Bytes ids() {
-        if (wholeIds == null) {
-            wholeIds = block.shapes() == null
-                    ? IdColumn.expand(idLengths, storedIds, new Decoder(lastColumns), count)
-                    : storedIds;
-        }
-        return wholeIds;
-    }
-
-    private int[] findIdStarts() {
-        int[] starts = new int[count];
-        for (int event = 1; event < count; event++) {
-            starts[event] = starts[event - 1] + idLength(event - 1);
-        }
-        return starts;
-    }
-
-    private boolean hasPackedId(int event) {
-        return idLengths.get(event) == IdColumn.PACKED;
-    }
-
-    private int idLength(int event) {
-        return hasPackedId(event) ? EventFormat.UUID_BYTES : idLengths.getInt(event);
+    /** How many events the whole block has. */
+    int size() {
+        return count;
     }
 
     public Instant time() {
@@ -325,11 +303,17 @@ public final class BlockReader {
     private RestReader rests() {
         if (rests == null) {
             Decoder in = new Decoder(lastColumns);
-            in = block.shapes() == null
-                    ? IdColumn.skipPrefix(in, count)
-                    : new Decoder(names.shapes().convert(in, count));
-            rests = new RestReader(in, count, names.pieces());
+            rests = new RestReader(block.older() ? convertRests(in) : IdColumn.skip(in, count), count, names.pieces());
         }
         return rests;
+    }
+
+    private Decoder convertRests(Decoder in) {
+        RestColumn column = new RestColumn();
+        column.growTo(count);
+        readRests(PieceFormat.skipIds(in, count, block.shapes() == null), column);
+        Encoder out = new Encoder();
+        new StoredRests.Writer().write(column, false, out);
+        return new Decoder(out.putFixed(0).bytes());
     }
 }

@@ -2,7 +2,6 @@ package dev.switchyard.core.block;
 
 import dev.switchyard.protocol.Partitioner;
 import java.util.Objects;
-import java.util.function.IntUnaryOperator;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +11,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BlockSplitter {
     private final IdentityKey key;
-    private final @Nullable Part[] parts;
+    private final @Nullable BlockBuilder[] parts;
+    private final EventColumns block = new EventColumns();
+
+    /** Until it is given a block of the newest format, which shows that the cluster has reached that. */
+    private boolean older = true;
+
     /** The places of one block's events, part after part. */
     private int[] dealt = {};
 
@@ -22,7 +26,7 @@ public final class BlockSplitter {
      */
     public BlockSplitter(IdentityKey key, int parts) {
         this.key = key;
-        this.parts = new Part[parts];
+        this.parts = new BlockBuilder[parts];
     }
 
     /** By a bucket's high bits, since its low ones choose its log. */
@@ -32,25 +36,28 @@ public final class BlockSplitter {
 
     /** Takes a whole block that has not been begun. One part gets all its events at once, so that its tables stay in the cache. */
     public void add(BlockReader events) {
+        older &= events.isOlder() || events.size() == 0;
+        block.read(events);
         char[] buckets = events.seriesNames().buckets();
         int[] ends = new int[parts.length + 1];
-        for (int event = 0; event < events.count(); event++) {
-            events.moveTo(event);
-            ends[partOf(buckets[events.series()], parts.length) + 1]++;
+        for (int event = 0; event < block.count; event++) {
+            ends[partOf(buckets[block.series[event]], parts.length) + 1]++;
         }
         for (int part = 1; part < parts.length; part++) {
             ends[part] += ends[part - 1];
         }
-        dealt = dealt.length < events.count() ? new int[2 * events.count()] : dealt;
-        for (int event = 0; event < events.count(); event++) {
-            events.moveTo(event);
-            dealt[ends[partOf(buckets[events.series()], parts.length)]++] = event;
+        dealt = dealt.length < block.count ? new int[2 * block.count] : dealt;
+        for (int event = 0; event < block.count; event++) {
+            dealt[ends[partOf(buckets[block.series[event]], parts.length)]++] = event;
         }
         for (int part = 0, from = 0; part < parts.length; from = ends[part++]) {
             if (from < ends[part]) {
-                Part own = Objects.requireNonNullElseGet(parts[part], Part::new);
+                BlockBuilder own = Objects.requireNonNullElseGet(parts[part], BlockBuilder::new);
                 parts[part] = own;
-                own.add(events, from, ends[part]);
+                Renumbering.OfBlock numbers = own.renumbering(events.names(), key);
+                for (int i = from; i < ends[part]; i++) {
+                    own.columns.add(block, dealt[i], 1, numbers);
+                }
             }
         }
     }
@@ -58,53 +65,10 @@ public final class BlockSplitter {
     /** Ends the block of each part that has events. It is valid only during the call. */
     public void take(ObjIntConsumer<EventBlock> blocks) {
         for (int part = 0; part < parts.length; part++) {
-            Part own = parts[part];
-            if (own != null && own.columns.bytes() > 0) {
-                blocks.accept(own.take(), part);
-                parts[part] = own.series.isNearlyFull() || own.sources.isNearlyFull() ? null : own;
+            BlockBuilder own = parts[part];
+            if (own != null && own.columns.count > 0) {
+                blocks.accept(own.take(false, older), part);
             }
         }
-    }
-
-    private final class Part {
-        final Numbering series = new Numbering();
-        final Numbering sources = new Numbering();
-        final Numbering pieces = new Numbering();
-        final ColumnWriter columns = new ColumnWriter();
-        private boolean fresh = true;
-
-        void add(BlockReader events, int from, int until) {
-            Dictionary names = events.names();
-            IntUnaryOperator ownSeries = renumbered(names.series(), key.series, series);
-            IntUnaryOperator ownSource = renumbered(names.sources(), key.source, sources);
-            IntUnaryOperator ownPiece = renumbered(names.pieces().definitions, key.source, pieces);
-            for (int i = from; i < until; i++) {
-                events.moveTo(dealt[i]);
-                columns.addNames(ownSeries.applyAsInt(events.series()), ownSource.applyAsInt(events.sourceNumber()));
-            }
-            for (int i = from; i < until; i++) {
-                events.moveTo(dealt[i]);
-                events.copyAllButNames(columns, ownPiece);
-            }
-        }
-
-        EventBlock take() {
-            EventBlock block = new EventBlock(
-                    fresh, series.takeDefined(), sources.takeDefined(), pieces.takeDefined(), columns.take(), null);
-            fresh = false;
-            return block;
-        }
-    }
-
-    private static IntUnaryOperator renumbered(Names names, IdentityKey.Pair key, Numbering own) {
-        long[] hashes = names.hashes(key);
-        return number -> {
-            long high = hashes[2 * number];
-            long low = hashes[2 * number + 1];
-            int found = own.find(high, low);
-            return found != Numbering.ABSENT
-                    ? found
-                    : own.define(high, low, names.array(), names.offset(number), names.length(number), 0);
-        };
     }
 }

@@ -9,12 +9,23 @@ public record Dictionary(Names series, Names sources, Pieces pieces, ShapeFormat
     /** The dictionary in which to read the next block: this one, grown, or a new one. */
     public Dictionary with(EventBlock block) {
         Dictionary next = block.fresh() ? empty() : this;
-        next.series.define(block.series());
-        next.sources.define(block.sources());
-        next.pieces.define(block.pieces());
-        if (block.shapes() != null) {
-            next.shapes.define(block.shapes());
-        }
+        next.define(block);
         return next;
+    }
+
+    void define(EventBlock block) {
+        series.define(block.series());
+        sources.define(block.sources());
+        pieces.define(block.pieces());
+        if (block.shapes() != null) {
+            shapes.define(block.shapes());
+        }
+    }
+
+    /** For a run's own, which no other thread reads and which has no shapes. */
+    void clear() {
+        series.clear();
+        sources.clear();
+        pieces.clear();
     }
 }

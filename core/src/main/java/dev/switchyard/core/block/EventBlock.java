@@ -10,19 +10,26 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Events as the log stores them: in columns, so that each reader touches only what it needs. Names, the keys of
- * {@code data} and its common values are given once, and then referred to by number. {@link ColumnWriter} has the layout.
+ * {@code data} and its common values are given once, and then referred to by number. {@link EventColumns} has the layout.
  *
  * @param fresh whether numbering starts again here; otherwise it goes on from the block before
  * @param series the tenants and meters that get the next numbers, as {@link EventFormat} spells them
  * @param sources likewise
  * @param pieces likewise; see {@link Piece}
  * @param events empty if it has none
+ * @param older whether its ids and rests are in the {@link PieceFormat}, or one before that
  * @param shapes null unless its rests are in the {@link ShapeFormat}
  */
 public record EventBlock(
-        boolean fresh, Bytes series, Bytes sources, Bytes pieces, Bytes events, ShapeFormat.@Nullable Defined shapes) {
+        boolean fresh,
+        Bytes series,
+        Bytes sources,
+        Bytes pieces,
+        Bytes events,
+        boolean older,
+        ShapeFormat.@Nullable Defined shapes) {
     public static final EventBlock EMPTY =
-            new EventBlock(true, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, null);
+            new EventBlock(true, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, Bytes.EMPTY, true, null);
 
     static final int NUMBER_MASK = (1 << 20) - 1;
 
@@ -31,6 +38,12 @@ public record EventBlock(
     private static final int IN_ROWS = 0;
     private static final int IN_SHAPES = 2;
     private static final int IN_PIECES = 4;
+    private static final int IN_FORMS = 6;
+
+    /** In the newest format. */
+    static EventBlock of(boolean fresh, Bytes series, Bytes sources, Bytes pieces, Bytes events) {
+        return new EventBlock(fresh, series, sources, pieces, events, false, null);
+    }
 
     public int bytes() {
         int defined = shapes == null
@@ -40,7 +53,7 @@ public record EventBlock(
     }
 
     public void write(Encoder out) {
-        out.putByte((shapes == null ? IN_PIECES : IN_SHAPES) | (fresh ? FRESH : 0));
+        out.putByte((shapes != null ? IN_SHAPES : older ? IN_PIECES : IN_FORMS) | (fresh ? FRESH : 0));
         out.putBytes(series).putBytes(sources);
         if (shapes == null) {
             out.putBytes(pieces);
@@ -54,7 +67,9 @@ public record EventBlock(
         int flags = in.getByte();
         boolean fresh = (flags & FRESH) != 0;
         return switch (flags & ~FRESH) {
-            case IN_PIECES -> new EventBlock(fresh, in.getBytes(), in.getBytes(), in.getBytes(), in.getBytes(), null);
+            case IN_FORMS -> of(fresh, in.getBytes(), in.getBytes(), in.getBytes(), in.getBytes());
+            case IN_PIECES ->
+                new EventBlock(fresh, in.getBytes(), in.getBytes(), in.getBytes(), in.getBytes(), true, null);
             case IN_SHAPES -> ShapeFormat.read(fresh, in);
             case IN_ROWS -> RowFormat.read(fresh, in);
             default -> throw new MalformedException("a block of events has a format that this release does not know");
@@ -64,7 +79,7 @@ public record EventBlock(
     /** Without sources, ids and {@code data}, which are four fifths of a usual block. */
     public EventBlock numbersOnly() {
         Bytes columns = events.isEmpty() ? events : BlockReader.numbersOnly(events);
-        return new EventBlock(fresh, series, Bytes.EMPTY, Bytes.EMPTY, columns, null);
+        return of(fresh, series, Bytes.EMPTY, Bytes.EMPTY, columns);
     }
 
     /** One that does not keep a whole log entry in memory. */

@@ -4,95 +4,164 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
-import dev.switchyard.protocol.Words;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers a block's ids. Many begin alike, with a kind or a time, so what the last few of the block before had in common is
- * left out.
+ * The ids of one block. Its forms are few, so each block lists its own.
  *
  * <pre>
- * lengths   numbers: each id's whole length, or PACKED for 16 bytes of UUID
- * ids       bytes
- * prefix    bytes, up to 8
- * prefixed  numbers: 1 for each id that is stored without it
+ * forms    a varint count, and each {@link IdForm}
+ * numbers  of each id's form
+ * ids      bytes: as many for each as its form says
  * </pre>
  */
 final class IdColumn {
-    static final int PACKED = 0;
+    private static final int RECENT = 32;
 
-    private static final int SAMPLES = 4;
+    final Slices packed = new Slices();
 
-    private final NumberColumn lengths = new NumberColumn();
-    private final NumberColumn prefixed = new NumberColumn();
-    private final Encoder ids = new Encoder();
+    private int[] numbers = {};
+    private int count;
+    private IdForm[] forms = {IdForm.UUID};
+    private int formCount;
+    private int formBytes;
+    private final Map<IdForm, Integer> numbersByForm = new HashMap<>();
 
-    /** The first words of the last text ids, and one slot that a UUID may have overwritten. */
-    private final long[] samples = new long[2 * SAMPLES];
+    /** By a few bits of a form's hash, the number that it may have. */
+    private final int[] recent = new int[RECENT];
 
-    private int sampled;
-    private long prefix;
-    private long prefixMask;
-    private int prefixLength;
-
-    static int bytesOf(int storedLength) {
-        return storedLength + ((storedLength - 1) >>> 31) * EventFormat.UUID_BYTES;
+    void clear() {
+        count = 0;
+        formCount = 0;
+        formBytes = 0;
+        numbersByForm.clear();
+        packed.clear();
     }
 
-    /** It has no branch on the kind of id, since kinds may be mixed at random. */
-    void add(byte[] array, int offset, int storedLength) {
-        int length = bytesOf(storedLength);
-        long word = Words.at(array, offset);
-        long difference = (word ^ prefix) & prefixMask;
-        int hasPrefix = (int) (~(difference | -difference | ((long) length - prefixLength)) >>> 63);
-        int skipped = prefixLength & -hasPrefix;
-        samples[sampled & (samples.length - 1)] = word;
-        sampled += -storedLength >>> 31;
-        lengths.add(storedLength);
-        prefixed.add(hasPrefix);
-        ids.putWords(array, offset + skipped, length - skipped);
+    void growTo(int events) {
+        numbers = Arrays.copyOf(numbers, events);
+        packed.growTo(events);
+    }
+
+    int formCount() {
+        return formCount;
+    }
+
+    IdForm form(int event) {
+        return forms[numbers[event]];
+    }
+
+    /** Takes the 16 bytes of a {@link IdForm#UUID}. */
+    void addUuid(byte[] id, int offset) {
+        int at = packed.starts[count];
+        byte[] out = packed.room(at, EventFormat.UUID_BYTES);
+        Encoder.putFixedAt(out, at, Decoder.fixedAt(id, offset));
+        Encoder.putFixedAt(out, at + Long.BYTES, Decoder.fixedAt(id, offset + Long.BYTES));
+        end(IdForm.UUID, at);
+    }
+
+    /** Adds nothing, and returns false, unless the text has that form. */
+    boolean tryAdd(IdForm form, byte[] id, int offset, int length) {
+        int at = packed.starts[count];
+        if (!form.pack(id, offset, length, packed.room(at, length), at)) {
+            return false;
+        }
+        end(form, at);
+        return true;
+    }
+
+    /** Keeps an id as {@link EventFormat} has it, where a length of 0 stands for a UUID. */
+    void addUnpacked(byte[] id, int offset, int storedLength) {
+        if (storedLength == 0) {
+            addUuid(id, offset);
+        } else {
+            tryAdd(IdForm.ofAnyBytes(storedLength), id, offset, storedLength);
+        }
+    }
+
+    private void end(IdForm form, int at) {
+        numbers[count] = numberOf(form);
+        packed.starts[++count] = at + form.packedBytes;
+    }
+
+    void add(IdColumn other, int from, int events) {
+        for (int i = 0; i < events; i++) {
+            numbers[count + i] = numberOf(other.form(from + i));
+        }
+        packed.copy(count, other.packed, from, events);
+        count += events;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An equal form only takes longer.
+    private int numberOf(IdForm form) {
+        int guess = recent[form.hashCode() & (RECENT - 1)];
+        return guess < formCount && forms[guess] == form ? guess : find(form);
+    }
+
+    private int find(IdForm form) {
+        @Nullable Integer known = numbersByForm.putIfAbsent(form, formCount);
+        int number = known == null ? define(form) : known;
+        forms[number] = form;
+        recent[form.hashCode() & (RECENT - 1)] = number;
+        return number;
+    }
+
+    private int define(IdForm form) {
+        forms = formCount < forms.length ? forms : Arrays.copyOf(forms, 2 * formCount);
+        forms[formCount] = form;
+        formBytes += form.definitionBytes();
+        return formCount++;
+    }
+
+    /** The id as {@link EventFormat} has it, without its length. */
+    Bytes spelled(int event) {
+        IdForm form = form(event);
+        byte[] id = new byte[form.spelledBytes + IdForm.SLACK];
+        form.spell(packed.array, packed.starts[event], id, 0);
+        return new Bytes(id, 0, form.spelledBytes);
+    }
+
+    /** 0 for a UUID. */
+    int storedLength(int event) {
+        return form(event).spelledBytes * form(event).isText;
     }
 
     int bytes() {
-        return ids.size();
+        return packed.bytes(count) + formBytes;
     }
 
-    /** Empties the column. */
-    void writeTo(Encoder out) {
-        lengths.writeTo(out);
-        out.putBytes(ids.bytes()).putByte(prefixLength).putFixed(prefix);
-        out.truncate(out.size() - Long.BYTES + prefixLength);
-        prefixed.writeTo(out);
-        ids.truncate(0);
-        prefix = samples[(sampled - 1) & (samples.length - 1)];
-        long difference = prefix == 0 ? 1 : 0;
-        for (int back = 2; back <= SAMPLES; back++) {
-            difference |= prefix ^ samples[(sampled - back) & (samples.length - 1)];
+    void write(Encoder out) {
+        out.putVarint(formCount);
+        for (int form = 0; form < formCount; form++) {
+            forms[form].write(out);
         }
-        prefixLength = Words.first(difference);
-        prefixMask = Words.firstBytes(prefixLength);
+        PackedNumbers.write(out, numbers, count);
+        packed.write(out, count);
     }
 
-    /** The whole ids, end to end. The decoder stands at the prefix. */
-    static Bytes expand(PackedNumbers lengths, Bytes stored, Decoder in, int count) {
-        Bytes prefix = in.getBytes();
-        if (prefix.isEmpty()) {
-            return stored;
+    /** Takes a block's ids, which can then only be read. The column must be empty, and have room for them. */
+    void read(Decoder in, int events) {
+        for (int left = in.getInt(); left > 0; left--) {
+            define(IdForm.read(in));
         }
-        PackedNumbers prefixed = new PackedNumbers(in, count);
-        Encoder whole = new Encoder(stored.length() + count * prefix.length() + Words.COPY_SLACK);
-        for (int event = 0, at = stored.offset(); event < count; event++) {
-            int skipped = prefixed.getInt(event) * prefix.length();
-            int length = bytesOf(lengths.getInt(event)) - skipped;
-            whole.putWords(prefix.array(), prefix.offset(), skipped).putWords(stored.array(), at, length);
-            at += length;
+        count = events;
+        new PackedNumbers(in, count).getAll(numbers, 0, count);
+        for (int event = 0; event < count; event++) {
+            packed.starts[event + 1] = form(event).packedBytes;
         }
-        return whole.bytes();
+        packed.borrow(in.getBytes(), count);
     }
 
-    /** From the prefix to the next column. */
-    static Decoder skipPrefix(Decoder in, int count) {
+    /** Passes over a block's ids. */
+    static Decoder skip(Decoder in, int events) {
+        for (int left = in.getInt(); left > 0; left--) {
+            IdForm.read(in);
+        }
+        PackedNumbers.skip(in, events);
         in.getBytes();
-        PackedNumbers.skip(in, count);
         return in;
     }
 }

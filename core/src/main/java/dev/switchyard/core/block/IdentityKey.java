@@ -11,11 +11,7 @@ import java.util.stream.LongStream;
  */
 public final class IdentityKey {
     /** Two independent 64-bit hashes. */
-    record Pair(Hasher64 high, Hasher64 low) {
-        void hash(byte[] name, int offset, int length, Fingerprints into) {
-            into.add(high.hashBytesToLong(name, offset, length), low.hashBytesToLong(name, offset, length));
-        }
-    }
+    record Pair(Hasher64 high, Hasher64 low) {}
 
     final Pair series;
     final Pair source;

@@ -1,78 +1,93 @@
 package dev.switchyard.core.block;
 
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
-import dev.switchyard.protocol.Words;
 import java.util.Arrays;
 
 /**
- * The names and ids of some events, on their way to fingerprints. UUIDs and text ids may be mixed at random, so each step
- * is a loop of its own, with no branch on the kind.
+ * The ids of some events as {@link EventFormat} has them, on their way to fingerprints. UUIDs and text ids may be mixed at
+ * random, so each step is a loop of its own, with no branch on the kind.
  */
 final class IdentityParts {
-    int[] idOffsets = new int[0];
+    byte[] ids = {};
+    int[] idOffsets = {};
+
     /** In bytes, also for a UUID. */
-    int[] idLengths = new int[0];
+    int[] idLengths = {};
+
     /** The events whose ids are text. */
-    int[] textIds = new int[0];
+    private int[] textIds = {};
 
-    int textCount;
+    private int textCount;
 
-    /** Four for each event: the sums of its series' and source's hashes, then its UUID or the hashes of its id. */
-    private long[] words = new long[0];
+    /** Two for each event: its UUID, or the hashes of its id. */
+    private long[] words = {};
 
     private int count;
 
-    IdentityParts(int capacity) {
-        grow(capacity);
-    }
-
-    void clear() {
-        count = 0;
-        textCount = 0;
-    }
-
-    /**
-     * @param storedLength {@link IdColumn#PACKED} for a UUID
-     * @return the id's length in bytes
-     */
-    int add(long namesHigh, long namesLow, int idOffset, int storedLength) {
-        if (count == idOffsets.length) {
-            grow(2 * count + 1);
+    /** Takes so many ids, from this one on. */
+    void read(IdColumn column, int first, int events) {
+        if (events > idOffsets.length) {
+            words = new long[4 * events];
+            idOffsets = new int[2 * events];
+            idLengths = new int[2 * events];
+            textIds = new int[2 * events];
         }
-        int packed = (storedLength - 1) >>> 31;
-        int length = storedLength + packed * EventFormat.UUID_BYTES;
-        words[4 * count] = namesHigh;
-        words[4 * count + 1] = namesLow;
-        idOffsets[count] = idOffset;
-        idLengths[count] = length;
-        textIds[textCount] = count++;
-        textCount += 1 - packed;
-        return length;
+        count = events;
+        int end = 0;
+        int texts = 0;
+        for (int i = 0; i < events; i++) {
+            IdForm form = column.form(first + i);
+            idOffsets[i] = end;
+            idLengths[i] = form.spelledBytes;
+            end += form.spelledBytes + IdForm.SLACK * form.isText;
+            textIds[texts] = i;
+            texts += form.isText;
+        }
+        textCount = texts;
+        ids = ids.length >= end ? ids : Arrays.copyOf(ids, end + end / 2);
+        spell(column, first);
     }
 
-    private void grow(int size) {
-        words = Arrays.copyOf(words, 4 * size);
-        idOffsets = Arrays.copyOf(idOffsets, size);
-        idLengths = Arrays.copyOf(idLengths, size);
-        textIds = Arrays.copyOf(textIds, size);
-    }
-
-    /** @param ids the array that the offsets are in */
-    void fingerprint(IdentityKey key, byte[] ids, Fingerprints into) {
-        long[] parts = words;
+    private void spell(IdColumn column, int first) {
+        byte[] packed = column.packed.array;
+        int[] starts = column.packed.starts;
+        int last = packed.length - Long.BYTES;
         for (int i = 0; i < count; i++) {
-            parts[4 * i + 2] = Words.at(ids, idOffsets[i]);
-            parts[4 * i + 3] = Words.at(ids, idOffsets[i] + Long.BYTES);
+            // Right for a UUID. A text id, which may be shorter, is written over below.
+            Encoder.putFixedAt(ids, idOffsets[i], Decoder.fixedAt(packed, starts[first + i]));
+            long second = Decoder.fixedAt(packed, Math.min(last, starts[first + i] + Long.BYTES));
+            Encoder.putFixedAt(ids, idOffsets[i] + Long.BYTES, second);
         }
         for (int text = 0; text < textCount; text++) {
             int i = textIds[text];
-            parts[4 * i + 2] = key.textId.high().hashBytesToLong(ids, idOffsets[i], idLengths[i]);
-            parts[4 * i + 3] = key.textId.low().hashBytesToLong(ids, idOffsets[i], idLengths[i]);
+            column.form(first + i).spell(packed, starts[first + i], ids, idOffsets[i]);
         }
-        for (int at = 0; at < 4 * count; at += 4) {
+    }
+
+    /**
+     * @param series the number of each event's series, and likewise {@code sources}
+     * @param bySeries two hashes for each such number under this key, and likewise {@code bySource}
+     */
+    void fingerprint(
+            IdentityKey key, int[] series, long[] bySeries, int[] sources, long[] bySource, Fingerprints into) {
+        long[] parts = words;
+        for (int i = 0; i < count; i++) {
+            parts[2 * i] = Decoder.fixedAt(ids, idOffsets[i]);
+            parts[2 * i + 1] = Decoder.fixedAt(ids, idOffsets[i] + Long.BYTES);
+        }
+        for (int text = 0; text < textCount; text++) {
+            int i = textIds[text];
+            parts[2 * i] = key.textId.high().hashBytesToLong(ids, idOffsets[i], idLengths[i]);
+            parts[2 * i + 1] = key.textId.low().hashBytesToLong(ids, idOffsets[i], idLengths[i]);
+        }
+        for (int i = 0; i < count; i++) {
+            long high = bySeries[2 * series[i]] + bySource[2 * sources[i]];
+            long low = bySeries[2 * series[i] + 1] + bySource[2 * sources[i] + 1];
             into.add(
-                    key.whole.high().hashLongLongLongToLong(parts[at], parts[at + 2], parts[at + 3]),
-                    key.whole.low().hashLongLongLongToLong(parts[at + 1], parts[at + 2], parts[at + 3]));
+                    key.whole.high().hashLongLongLongToLong(high, parts[2 * i], parts[2 * i + 1]),
+                    key.whole.low().hashLongLongLongToLong(low, parts[2 * i], parts[2 * i + 1]));
         }
     }
 }

@@ -1,7 +1,6 @@
 package dev.switchyard.core.block;
 
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.EventReader;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -54,14 +53,14 @@ public final class LongNames {
         waived = isWaived;
     }
 
-    /** Whether the event's series, which has this hash and no number, may get one. */
-    boolean admits(EventReader event, long high, long low) {
-        if (event.seriesLength() <= ORDINARY_BYTES) {
+    /** Whether a series of so many bytes, which has this hash and no number, may get one. */
+    boolean admits(Bytes tenant, int length, long high, long low) {
+        if (length <= ORDINARY_BYTES) {
             return true;
         }
-        long[] bytes = bytesOf(event.tenantBytes());
+        long[] bytes = bytesOf(tenant);
         if (bytes[0] < UNREMEMBERED_BYTES) {
-            bytes[0] += event.seriesLength();
+            bytes[0] += length;
             return true;
         }
         int[] table = counted == null ? new int[SLOTS] : counted;
@@ -75,7 +74,7 @@ public final class LongNames {
             return false;
         }
         table[slot] = mark;
-        bytes[0] += event.seriesLength();
+        bytes[0] += length;
         return true;
     }
 

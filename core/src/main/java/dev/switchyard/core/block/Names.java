@@ -2,8 +2,9 @@ package dev.switchyard.core.block;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
-import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Words;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -24,7 +25,7 @@ public final class Names {
     }
 
     private final int parts;
-    private final Encoder text = new Encoder();
+    private byte[] text = new byte[64];
     private int[] starts = new int[16];
     private int size;
     private long[] hashes = new long[0];
@@ -41,17 +42,61 @@ public final class Names {
     }
 
     void define(Bytes more) {
-        int shift = text.size() - more.offset();
-        text.putRaw(more);
+        int shift = starts[size] - more.offset();
+        System.arraycopy(more.array(), more.offset(), room(more.length()), starts[size], more.length());
         for (Decoder in = new Decoder(more); in.hasMore(); ) {
             for (int part = 0; part < parts; part++) {
                 in.skip(in.getInt());
             }
-            if (++size == starts.length) {
-                starts = Arrays.copyOf(starts, 2 * size);
-            }
-            starts[size] = in.position() + shift;
+            keep(in.position() + shift - starts[size]);
         }
+    }
+
+    /** Defines one name. */
+    void add(byte[] name, int offset, int length) {
+        Words.copy(name, offset, room(length + Words.COPY_SLACK), starts[size], length);
+        keep(length);
+    }
+
+    /** The array, with room for so many bytes after the last name. */
+    byte[] room(int bytes) {
+        if (text.length - starts[size] < bytes) {
+            text = Arrays.copyOf(text, Math.max(Math.addExact(starts[size], bytes), 2 * text.length));
+        }
+        return text;
+    }
+
+    /** Takes so many bytes of that {@link #room} as the next name. */
+    void keep(int length) {
+        if (size + 1 == starts.length) {
+            starts = Arrays.copyOf(starts, 2 * starts.length);
+        }
+        starts[size + 1] = starts[size] + length;
+        size++;
+    }
+
+    void clear() {
+        size = 0;
+        hashed = 0;
+        bucketed = 0;
+    }
+
+    Bytes all() {
+        return new Bytes(text, 0, starts[size]);
+    }
+
+    Bytes get(int number) {
+        return new Bytes(text, offset(number), length(number));
+    }
+
+    /** Whether each of its strings keeps the limits of a name. */
+    boolean isValid(int number) {
+        Decoder in = decode(number);
+        boolean valid = true;
+        while (in.hasMore()) {
+            valid &= EventReader.isName(in.getBytes());
+        }
+        return valid;
     }
 
     public int size() {
@@ -59,7 +104,7 @@ public final class Names {
     }
 
     public byte[] array() {
-        return text.array();
+        return text;
     }
 
     public int offset(int number) {
@@ -115,7 +160,7 @@ public final class Names {
     }
 
     public Decoder decode(int number) {
-        return new Decoder(new Bytes(array(), offset(number), length(number)));
+        return new Decoder(get(number));
     }
 
     /** Two words for each number. Only replicas need them. */
@@ -123,11 +168,23 @@ public final class Names {
         if (hashes.length < 2 * size) {
             hashes = Arrays.copyOf(hashes, 2 * starts.length);
         }
-        for (; hashed < size; hashed++) {
-            hashes[2 * hashed] = key.high().hashBytesToLong(array(), offset(hashed), length(hashed));
-            hashes[2 * hashed + 1] = key.low().hashBytesToLong(array(), offset(hashed), length(hashed));
-        }
+        hash(key, hashed, hashes);
+        hashed = size;
         return hashes;
+    }
+
+    /** The same under another key than its usual one. */
+    long[] hashesUnder(IdentityKey.Pair key) {
+        long[] other = new long[2 * size];
+        hash(key, 0, other);
+        return other;
+    }
+
+    private void hash(IdentityKey.Pair key, int from, long[] into) {
+        for (int name = from; name < size; name++) {
+            into[2 * name] = key.high().hashBytesToLong(text, offset(name), length(name));
+            into[2 * name + 1] = key.low().hashBytesToLong(text, offset(name), length(name));
+        }
     }
 
     /** Each series' bucket, by number. Only workers need them. */

@@ -1,27 +1,32 @@
 package dev.switchyard.core.block;
 
 import dev.switchyard.protocol.Encoder;
-import java.util.Arrays;
 
-/** Gathers numbers, and writes them as {@link PackedNumbers}.  */
+/** Writes long numbers as {@link PackedNumbers}. It works on a copy of them. */
 final class NumberColumn {
     private static final long[] NONE = {};
-
-    /** Two such numbers and the bits left over from the last byte fit in a word. */
-    private static final int WIDEST_IN_PAIRS = 28;
+    private static final long NANOS_PER_MS = 1_000_000;
+    private static final long NANOS_PER_US = 1_000;
 
     private long[] values = NONE;
     private int size;
 
-    void add(long value) {
-        if (size >= values.length) {
-            values = Arrays.copyOf(values, 2 * size + 8);
-        }
-        values[size++] = value;
+    NumberColumn setTo(long[] numbers, int count) {
+        values = values.length > count ? values : new long[2 * count + 1];
+        System.arraycopy(numbers, 0, values, 0, count);
+        size = count;
+        return this;
     }
 
-    int size() {
-        return size;
+    /** Writes the largest unit of nanoseconds of which all are multiples, and then how many such units each is. */
+    void writeAsTimes(Encoder out) {
+        long unit = NANOS_PER_MS;
+        for (int row = 0; row < size; row++) {
+            if (values[row] % NANOS_PER_MS != 0) {
+                unit = Math.min(unit, values[row] % NANOS_PER_US == 0 ? NANOS_PER_US : 1);
+            }
+        }
+        writeTo(out.putVarint(unit), unit);
     }
 
     /** Empties the column. */
@@ -41,7 +46,7 @@ final class NumberColumn {
         out.putSigned(base).putByte(width);
         int start = out.size();
         byte[] into = out.extend(PackedNumbers.bytes(size, width));
-        if (width > WIDEST_IN_PAIRS) {
+        if (width > PackedNumbers.WIDEST_IN_PAIRS) {
             pack(into, start, size, width, base);
         } else if (width > 0) {
             pack(into, start, pair(width, base), 2 * width, 0);
@@ -64,7 +69,7 @@ final class NumberColumn {
 
     /** Joins the numbers' distances from the least two by two, and returns how many pairs there are. */
     private int pair(int width, long base) {
-        add(base);
+        values[size++] = base;
         long[] all = values;
         int pairs = size / 2;
         for (int i = 0; i < pairs; i++) {

@@ -32,26 +32,27 @@ final class Numbering {
     /**
      * As {@link #find}, for the names that lie in the first slot that they could. It has no branch, so cache misses overlap.
      *
+     * @param hashes two for each of so many names
      * @param others gets the places of the rest, for which {@code found} means nothing
      * @return how many those are
      */
-    int findAtHome(Fingerprints names, int[] found, int[] others) {
+    int findAtHome(long[] hashes, int count, int[] found, int[] others) {
         long[] table = slots;
         int mask = table.length - 2;
         int missed = 0;
-        for (int i = 0; i < names.size(); i++) {
-            found[i] = (int) names.high(i) & mask;
+        for (int i = 0; i < count; i++) {
+            found[i] = (int) hashes[2 * i] & mask;
         }
         long sum = 0;
-        for (int i = 0; i < names.size(); i++) {
+        for (int i = 0; i < count; i++) {
             sum += table[found[i]];
         }
         touched = sum;
-        for (int i = 0; i < names.size(); i++) {
-            long high = names.high(i);
+        for (int i = 0; i < count; i++) {
+            long high = hashes[2 * i];
             int slot = (int) high & mask;
             long entry = table[slot + 1];
-            long difference = (table[slot] ^ high) | ((entry & CHECK) ^ check(names.low(i)));
+            long difference = (table[slot] ^ high) | ((entry & CHECK) ^ check(hashes[2 * i + 1]));
             found[i] = (int) entry;
             others[missed] = i;
             missed += (int) ((difference | -difference) >>> 63);
@@ -59,12 +60,15 @@ final class Numbering {
         return missed;
     }
 
-    /** Numbers a name that {@link #find} has missed, and returns what it will find from now on. */
-    int define(long high, long low, byte[] name, int offset, int length, int note) {
-        long found = (long) note << 20 | size;
-        put(high, check(low) | found);
-        defined.putRaw(name, offset, length);
-        textBytes += length;
+    static int noteOf(int found) {
+        return found >>> 20;
+    }
+
+    /** Numbers a name that {@link #find} has missed, and returns its number. */
+    int define(Names names, long[] hashes, int name, int note) {
+        put(hashes[2 * name], check(hashes[2 * name + 1]) | (long) note << 20 | size);
+        defined.putRaw(names.array(), names.offset(name), names.length(name));
+        textBytes += names.length(name);
         if (++size * 4 > slots.length) {
             long[] old = slots;
             slots = new long[2 * old.length];
@@ -74,13 +78,17 @@ final class Numbering {
                 }
             }
         }
-        return (int) found;
+        return size - 1;
     }
 
-    /** For a writer that keeps no notes. */
-    int findOrDefine(Fingerprints hashes, int index, byte[] name, int offset, int length) {
-        int found = find(hashes.high(index), hashes.low(index));
-        return found != ABSENT ? found : define(hashes.high(index), hashes.low(index), name, offset, length, 0);
+    /** For names that have no notes. */
+    int findOrDefine(Names names, long[] hashes, int name) {
+        int found = find(hashes[2 * name], hashes[2 * name + 1]);
+        return found != ABSENT ? found : define(names, hashes, name, 0);
+    }
+
+    int size() {
+        return size;
     }
 
     private void put(long hash, long entry) {

@@ -1,6 +1,8 @@
 package dev.switchyard.core.block;
 
 import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
+import java.util.Arrays;
 
 /**
  * A stored column of numbers: the least, a width in bits, and each number's distance from the least. Any one is read with
@@ -9,6 +11,9 @@ import dev.switchyard.protocol.Decoder;
 final class PackedNumbers {
     /** So many zero bytes are a column of zeros. */
     static final int BLANK_BYTES = 2;
+
+    /** Two such numbers and the bits left over from the last byte fit in a word. */
+    static final int WIDEST_IN_PAIRS = 28;
 
     /** A wider number could span nine bytes. */
     private static final int WIDEST_PACKED = Long.SIZE - Byte.SIZE;
@@ -32,6 +37,40 @@ final class PackedNumbers {
         in.skip(bytes(count, in.getByte()));
     }
 
+    /** Writes the first so many numbers of an array. Those of no numbers read as any number of zeros. */
+    static void write(Encoder out, int[] numbers, int count) {
+        int least = count == 0 ? 0 : numbers[0];
+        int most = least;
+        for (int row = 0; row < count; row++) {
+            least = Math.min(least, numbers[row]);
+            most = Math.max(most, numbers[row]);
+        }
+        int width = widthFor((long) most - least);
+        if (width > WIDEST_IN_PAIRS) {
+            throw new IllegalArgumentException("numbers from " + least + " to " + most + " are too far apart");
+        }
+        out.putSigned(least).putByte(width);
+        if (width > 0) {
+            int start = out.size();
+            pack(numbers, count, least, width, out.extend(bytes(count, width)), start);
+        }
+    }
+
+    private static void pack(int[] numbers, int count, int least, int width, byte[] into, int start) {
+        long word = 0;
+        int at = start;
+        int bits = 0;
+        for (int row = 1; row < count; row += 2) {
+            word |= ((numbers[row - 1] - least) | (long) (numbers[row] - least) << width) << bits;
+            Encoder.putFixedAt(into, at, word);
+            bits += 2 * width;
+            at += bits >>> 3;
+            word >>>= bits & ~7;
+            bits &= 7;
+        }
+        Encoder.putFixedAt(into, at, word | (count % 2 == 0 ? 0 : (long) (numbers[count - 1] - least) << bits));
+    }
+
     /** @param range unsigned */
     static int widthFor(long range) {
         int bits = Long.SIZE - Long.numberOfLeadingZeros(range);
@@ -49,6 +88,31 @@ final class PackedNumbers {
 
     int getInt(int row) {
         return (int) get(row);
+    }
+
+    /** The first so many, into an array from this place on. */
+    void getAll(int[] into, int at, int count) {
+        if (width == 0) {
+            Arrays.fill(into, at, at + count, (int) least);
+            return;
+        }
+        int base = (int) least;
+        int row = 0;
+        for (int bit = 0; row + 1 < count && width <= WIDEST_IN_PAIRS; row += 2, bit += 2 * width) {
+            long pair = Decoder.fixedAt(array, offset + (bit >>> 3)) >>> (bit & 7);
+            into[at + row] = base + (int) (pair & mask);
+            into[at + row + 1] = base + (int) (pair >>> width & mask);
+        }
+        for (; row < count; row++) {
+            into[at + row] = getInt(row);
+        }
+    }
+
+    /** The first so many, each times a unit. */
+    void getAll(long[] into, int count, long unit) {
+        for (int row = 0; row < count; row++) {
+            into[row] = get(row) * unit;
+        }
     }
 
     /** A bit for each of up to 64 rows, set if its number is in the range. */

@@ -9,25 +9,28 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Reads any event's {@code rest} from what a {@link RestWriter} wrote. */
+/** Reads any event's {@code rest} from a block, and only those that it is asked for. */
 final class RestReader {
+
+    private static final int FIRST_PLACES = 8;
 
     final NestedValues nested = new NestedValues();
 
     private final Pieces pieces;
     private final byte[] array;
 
-    /** Where each event's pieces start, and then where the last end. */
-    private final int[] starts;
+    private final StoredRests stored;
 
-    private final int[] usual = new int[RestWriter.USUAL_PLACES];
-    private final PackedNumbers leftOut;
+    /** Where each event's values start, and how many pieces are listed before its own. */
+    private final int[] valueStarts;
+
+    private final int[] listedStarts;
 
     // The values of one event, by their places: each one's piece, and where what follows its number starts.
     private int openEvent = -1;
     private int places;
-    private ParsedPiece[] placePieces = new ParsedPiece[RestWriter.USUAL_PLACES];
-    private int[] placeStarts = new int[RestWriter.USUAL_PLACES];
+    private ParsedPiece[] placePieces = new ParsedPiece[FIRST_PLACES];
+    private int[] placeStarts = new int[FIRST_PLACES];
 
     /** The last event that was kept whole, since a job may ask for its data many times. */
     private int parsedEvent = -1;
@@ -36,14 +39,14 @@ final class RestReader {
 
     RestReader(Decoder in, int count, Pieces pieces) {
         this.pieces = pieces;
-        PackedNumbers lengths = new PackedNumbers(in, count);
-        Arrays.setAll(usual, place -> in.getInt());
-        leftOut = new PackedNumbers(in, count);
+        stored = new StoredRests(in, count);
         array = in.array();
-        starts = new int[count + 1];
-        starts[0] = in.getBytes().offset();
+        valueStarts = new int[count + 1];
+        listedStarts = new int[count + 1];
+        valueStarts[0] = stored.values.offset();
         for (int event = 0; event < count; event++) {
-            starts[event + 1] = starts[event] + lengths.getInt(event);
+            valueStarts[event + 1] = valueStarts[event] + stored.lengths.getInt(event);
+            listedStarts[event + 1] = listedStarts[event] + stored.listedFor(event);
         }
     }
 
@@ -64,27 +67,19 @@ final class RestReader {
         return placePieces[place].value(array, placeStarts[place]);
     }
 
-    /** What follows the piece's number. */
-    Bytes storedAt(int place) {
-        int start = placeStarts[place];
-        return new Bytes(array, start, placePieces[place].end(array, start) - start);
-    }
-
     private void findPlaces(int event) {
-        int place = 0;
-        int at = starts[event];
-        for (int usualBits = leftOut.getInt(event); at < starts[event + 1]; usualBits >>>= 1) {
-            int number = (usualBits & 1) != 0 ? usual[place] : array[at++];
-            ParsedPiece piece = pieces.get(number >= 0 ? number : (number & 0x7F) | array[at++] << 7);
-            if (place == placeStarts.length) {
-                placePieces = Arrays.copyOf(placePieces, 2 * place);
-                placeStarts = Arrays.copyOf(placeStarts, 2 * place);
-            }
+        places = stored.places.getInt(event);
+        if (places > placeStarts.length) {
+            placePieces = Arrays.copyOf(placePieces, 2 * places);
+            placeStarts = new int[2 * places];
+        }
+        stored.getPieces(event, listedStarts[event], placeStarts, 0, places);
+        for (int place = 0, at = valueStarts[event]; place < places; place++) {
+            ParsedPiece piece = pieces.get(placeStarts[place]);
             placePieces[place] = piece;
-            placeStarts[place++] = at;
+            placeStarts[place] = at;
             at = piece.end(array, at);
         }
-        places = place;
         openEvent = event;
     }
 
@@ -107,7 +102,7 @@ final class RestReader {
         if (isInPieces(event)) {
             return new FieldMap(this, event, 0, 0, null);
         }
-        if (starts[event] == starts[event + 1]) {
+        if (open(event) == 0) {
             return Map.of();
         }
         if (event != parsedEvent) {

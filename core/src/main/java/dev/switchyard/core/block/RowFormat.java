@@ -3,6 +3,7 @@ package dev.switchyard.core.block;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 
 /**
@@ -30,27 +31,31 @@ final class RowFormat {
         long baseNanos = EventFormat.nanos(in.getVarint(), 0);
         Bytes series = in.getBytes();
         Bytes sources = in.getBytes();
-        ColumnWriter columns = new ColumnWriter();
+        EventColumns columns = new EventColumns();
         Amount value = new Amount();
         for (Decoder records = new Decoder(in.getBytes()); records.hasMore(); ) {
             convert(records, baseNanos, value, columns);
         }
-        return new EventBlock(fresh, series, sources, Bytes.EMPTY, columns.take(), null);
+        // It may be written again, in a cluster that has yet to reach the newest format.
+        Encoder events = new Encoder();
+        PieceFormat.write(columns, new Pieces(), events);
+        return new EventBlock(fresh, series, sources, Bytes.EMPTY, events.bytes(), true, null);
     }
 
-    private static void convert(Decoder in, long baseNanos, Amount value, ColumnWriter out) {
+    private static void convert(Decoder in, long baseNanos, Amount value, EventColumns out) {
         int head = in.getMedium();
-        out.addNames(head & EventBlock.NUMBER_MASK, in.getInt());
-        out.addTime((head & FAR_TIME) != 0 ? in.getFixed() : baseNanos + (in.getMedium() << 8 >> 8) * NANOS_PER_MS);
+        int source = in.getInt();
+        long timeNanos = (head & FAR_TIME) != 0 ? in.getFixed() : baseNanos + (in.getMedium() << 8 >> 8) * NANOS_PER_MS;
         boolean packed = (head & TEXT_ID) == 0;
         int idLength = packed ? EventFormat.UUID_BYTES : in.getInt();
-        out.ids.add(in.array(), in.skip(idLength), packed ? IdColumn.PACKED : idLength);
+        int idOffset = in.skip(idLength);
         if ((head & ANY_VALUE) != 0) {
             value.read(in);
         } else {
             value.set(in.getMedium(), 0);
         }
-        out.addAmount(value);
+        out.add(head & EventBlock.NUMBER_MASK, source, timeNanos, value);
+        out.ids.addUnpacked(in.array(), idOffset, packed ? 0 : idLength);
         int restLength = (head & HAS_REST) != 0 ? in.getInt() : 0;
         out.rests.addWhole(in.array(), in.skip(restLength), restLength);
     }

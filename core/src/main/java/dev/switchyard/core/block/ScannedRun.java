@@ -1,43 +1,32 @@
 package dev.switchyard.core.block;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Partitioner;
-import dev.switchyard.protocol.RunPieces;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A run of events in {@link EventFormat}, read once into columns: where each field lies, and the hashes of the names. */
+/** A run as its leader needs it: in columns, with its names hashed. It may have come as rows or as a {@link PackedRun}. */
 public final class ScannedRun {
     /** The {@link #bucket} of an event that breaks a limit. */
     public static final int INVALID = -1;
 
-    final Fingerprints seriesHashes = new Fingerprints();
-    final Fingerprints sourceHashes = new Fingerprints();
-    final IdentityParts ids = new IdentityParts(0);
-    byte[] array = Bytes.EMPTY.array();
-    int[] storedIdLengths = {};
-    int[] scales = {};
-    long[] digits = {};
-    int[] restOffsets = {};
-    boolean[] packed = {};
+    final OpenBlock block = new OpenBlock();
 
-    @Nullable
-    RunPieces pieces;
-    /** Where each event starts, and then where the last ends.  */
-    int[] starts = {0};
+    // {@link BlockWriter#number} sets these, by the run's own numbers.
+    int[] seriesNumbers = {};
+    int[] seriesBuckets = {};
+    int[] sourceNumbers = {};
 
-    // {@link BlockWriter#number} sets these, unless the bucket is invalid already.
+    /** By event. */
     int[] buckets = {};
-    int[] series = {};
-    int[] sources = {};
-    int[] missed = {};
 
     private final IdentityKey key;
-    private long[] timesNanos = {};
-    private int count;
+    private final IdentityParts ids = new IdentityParts();
+    private @Nullable RowReader ownReader;
+    private int weight;
 
     public ScannedRun(IdentityKey key) {
         this.key = key;
@@ -45,81 +34,55 @@ public final class ScannedRun {
 
     /** Appends each event's fingerprint. Throws {@link MalformedException} if the run is cut short. */
     public void scan(Bytes run, Fingerprints fingerprints) {
-        array = run.array();
-        seriesHashes.clear();
-        sourceHashes.clear();
-        ids.clear();
-        count = 0;
-        EventReader event = new EventReader(run);
-        boolean anyPacked = false;
-        starts[0] = run.offset();
-        for (; event.next(); count++) {
-            if (count == buckets.length) {
-                grow(2 * count + 1);
-            }
-            note(event, count);
-            hashNames(event, count);
-            anyPacked |= event.hasPackedRest();
+        ownReader = ownReader == null ? new RowReader() : ownReader;
+        scan(run, ownReader, fingerprints);
+    }
+
+    /** The same, with the reader of the caller's thread. */
+    public void scan(Bytes run, RowReader reader, Fingerprints fingerprints) {
+        if (PackedRun.isPacked(run)) {
+            block.read(PackedRun.blockOf(run));
+        } else {
+            reader.read(run, block);
         }
-        pieces = event.pieces();
-        if (anyPacked && pieces == null) {
-            throw new MalformedException("a run lacks the pieces of its events");
-        }
-        ids.fingerprint(key, array, fingerprints);
-        checkTextIds();
+        weight = PackedRun.weight(run);
+        ids.read(block.columns.ids, 0, count());
+        Dictionary names = block.names;
+        names.pieces().definitions.hashes(key.source);
+        fingerprint(key, names.series().hashes(key.series), names.sources().hashes(key.source), fingerprints);
     }
 
-    private void note(EventReader event, int i) {
-        starts[i + 1] = event.offset() + event.length();
-        timesNanos[i] = event.timeNanos();
-        storedIdLengths[i] = event.storedIdLength();
-        scales[i] = event.scale();
-        digits[i] = event.digits();
-        restOffsets[i] = event.restOffset();
-        packed[i] = event.hasPackedRest();
-        buckets[i] = event.hasValidValueAndRest() ? 0 : INVALID;
+    /** Appends the fingerprints that the events have in a cluster with another key. */
+    public void fingerprintUnder(IdentityKey other, Fingerprints into) {
+        Dictionary names = block.names;
+        fingerprint(
+                other, names.series().hashesUnder(other.series), names.sources().hashesUnder(other.source), into);
     }
 
-    private void hashNames(EventReader event, int i) {
-        key.series.hash(array, event.keyOffset(), event.seriesLength(), seriesHashes);
-        key.source.hash(array, event.sourceKeyOffset(), event.sourceKeyLength(), sourceHashes);
-        ids.add(
-                seriesHashes.high(i) + sourceHashes.high(i),
-                seriesHashes.low(i) + sourceHashes.low(i),
-                event.idOffset(),
-                event.storedIdLength());
+    private void fingerprint(IdentityKey under, long[] bySeries, long[] bySource, Fingerprints into) {
+        ids.fingerprint(under, block.columns.series, bySeries, block.columns.sources, bySource, into);
     }
 
-    private void checkTextIds() {
-        for (int text = 0; text < ids.textCount; text++) {
-            int i = ids.textIds[text];
-            if (!EventReader.isTextId(array, ids.idOffsets[i], ids.idLengths[i])) {
-                buckets[i] = INVALID;
-            }
-        }
+    IdentityKey key() {
+        return key;
     }
 
-    private void grow(int size) {
-        starts = Arrays.copyOf(starts, size + 1);
-        timesNanos = Arrays.copyOf(timesNanos, size);
-        storedIdLengths = Arrays.copyOf(storedIdLengths, size);
-        scales = Arrays.copyOf(scales, size);
-        digits = Arrays.copyOf(digits, size);
-        restOffsets = Arrays.copyOf(restOffsets, size);
-        packed = Arrays.copyOf(packed, size);
-        buckets = Arrays.copyOf(buckets, size);
-        series = new int[size];
-        sources = new int[size];
-        missed = new int[size];
+    /** See {@link PackedRun#weight}. */
+    int weight() {
+        return weight;
     }
 
     public int count() {
-        return count;
+        return block.columns.count;
     }
 
     /** It may be longer than the run. */
     public long[] timesNanos() {
-        return timesNanos;
+        return block.columns.timesNanos;
+    }
+
+    public long timeS(int event) {
+        return Math.floorDiv(timesNanos()[event], EventFormat.NANOS_PER_SECOND);
     }
 
     /** Known once the run is numbered. */
@@ -127,19 +90,39 @@ public final class ScannedRun {
         return buckets[event];
     }
 
+    /** The bucket of the event's tenant, valid or not. It needs no numbering. */
+    public int tenantsBucket(int event) {
+        return block.names.series().buckets()[block.columns.series[event]];
+    }
+
     /** Whether a valid event of a numbered run got no number, because its tenant is past {@link LongNames}' limit. */
     public boolean isHeldBack(int event) {
-        return series[event] == Numbering.ABSENT;
+        return seriesNumbers[block.columns.series[event]] == Numbering.ABSENT;
     }
 
     public int log(int event, Partitioner partitioner) {
-        return partitioner.log(bucket(event), array, ids.idOffsets[event], ids.idLengths[event]);
+        return partitioner.log(bucket(event), ids.ids, ids.idOffsets[event], ids.idLengths[event]);
     }
 
-    /** A new reader that stands at the event. */
+    /** See {@link Partitioner#idHash}. */
+    public long idHash(int event) {
+        return Partitioner.idHash(ids.ids, ids.idOffsets[event], ids.idLengths[event]);
+    }
+
+    public String tenant(int event) {
+        return block.names.series().decode(block.columns.series[event]).getString();
+    }
+
+    /** About the length of the event as a row with its data as text. */
+    public int rowBytes(int event) {
+        return block.rowBytes(event);
+    }
+
+    /** A new reader that stands at such a row. */
     public EventReader reread(int event) {
-        EventReader reader =
-                new EventReader(new Bytes(array, starts[event], starts[event + 1] - starts[event]), pieces);
+        Encoder row = new Encoder(rowBytes(event) + 64);
+        block.writeRow(event, row);
+        EventReader reader = new EventReader(row.bytes());
         reader.next();
         return reader;
     }

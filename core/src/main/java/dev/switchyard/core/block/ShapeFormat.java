@@ -79,7 +79,7 @@ public final class ShapeFormat {
         Bytes series = in.getBytes();
         Bytes sources = in.getBytes();
         Defined defined = new Defined(in.getBytes(), in.getBytes());
-        return new EventBlock(fresh, series, sources, Bytes.EMPTY, in.getBytes(), defined);
+        return new EventBlock(fresh, series, sources, Bytes.EMPTY, in.getBytes(), true, defined);
     }
 
     void define(Defined more) {
@@ -87,8 +87,7 @@ public final class ShapeFormat {
         words.define(more.words);
     }
 
-    /** Returns what a {@link RestReader} takes. */
-    Bytes convert(Decoder in, int count) {
+    void readRests(Decoder in, int count, RestColumn whole) {
         PackedNumbers shapeOf = new PackedNumbers(in, count);
         Map<Integer, List<Field>> fields = new HashMap<>();
         for (int left = in.getInt(); left > 0; left--) {
@@ -100,7 +99,6 @@ public final class ShapeFormat {
                 }
             }
         }
-        RestWriter whole = new RestWriter();
         Encoder text = new Encoder();
         for (int event = 0; event < count; event++, text.truncate(0)) {
             Iterator<Field> holes =
@@ -114,8 +112,6 @@ public final class ShapeFormat {
             }
             whole.addWhole(text.array(), 0, text.size());
         }
-        whole.writeTo(text);
-        return text.putFixed(0).bytes();
     }
 
     private byte[] shape(int number) {

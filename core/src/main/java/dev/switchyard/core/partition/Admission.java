@@ -13,7 +13,6 @@ import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.EventFormat;
-import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
@@ -63,6 +62,7 @@ final class Admission {
     private long latestNanos;
     private boolean closed;
     private boolean renews;
+    private int clusterVersion = ClusterVersion.NEWEST;
 
     /** For the runs that come unprepared. */
     private PreparedRun own;
@@ -132,7 +132,7 @@ final class Admission {
             inTime = new boolean[valid.length];
             remembered = new boolean[valid.length];
         }
-        search = lookup.find(events, fingerprints, keys, partitioner, remembered, finished);
+        search = lookup.find(run, fingerprints, keys, partitioner, remembered, finished);
         if (search != null) {
             return null;
         }
@@ -201,7 +201,7 @@ final class Admission {
         run = read.scanned;
         fingerprints = read.fingerprints;
         fingerprints.truncate(run.count()); // One that has waited for the disk has been here before.
-        return earlierKeys.fingerprint(events, lookup.earlierKeys(), fingerprints);
+        return earlierKeys.fingerprint(run, lookup.earlierKeys(), fingerprints);
     }
 
     /** With what earlier leaders have logged at the present tick. */
@@ -215,6 +215,8 @@ final class Admission {
         partitioner = epoch.partitioner(settings);
         closed = epoch.closed();
         renews = epoch.clusterVersion() >= ClusterVersion.SECOND;
+        clusterVersion = epoch.clusterVersion();
+        block.at(clusterVersion);
     }
 
     /** Senders keep an event that is unknown. One that was refused as too late would go on a list that no backup holds. */
@@ -247,7 +249,7 @@ final class Admission {
             }
         }
         if (last >= 0) {
-            room.onTooManyNames().accept(run.reread(last).tenant());
+            room.onTooManyNames().accept(run.tenant(last));
         }
         return details;
     }
@@ -380,18 +382,18 @@ final class Admission {
             } else if (codes[i] == Verdict.ADJUSTED.code()) {
                 backfill.add(run, i);
             } else if (inTime[i] && early) {
-                parking.giveBack(run.reread(i));
+                parking.giveBack(run, i);
             }
         }
         block.add(run, kept, count);
     }
 
     private void park(int index) {
-        EventReader event = run.reread(index);
-        long opensAtS = Window.containing(settings.smallestS(), event.timeS()).startS();
+        long opensAtS =
+                Window.containing(settings.smallestS(), run.timeS(index)).startS();
         BlockWriter waiting = parked.computeIfAbsent(opensAtS, startS -> new BlockWriter(key));
         waiting.addChecked(run, index);
-        parkedBytes += event.mostPlainBytes();
+        parkedBytes += run.rowBytes(index);
     }
 
     /** Lets go of the buffers, and of the last run. Call it just after {@link #takeBatch}. */
@@ -431,7 +433,8 @@ final class Admission {
     Bytes takeBatch(
             long barrier, long number, long trimS, long recordedThrough, @Nullable Advance advance, boolean disksFull) {
         List<Parked> waiting = parked.entrySet().stream()
-                .map(run -> new Parked(run.getKey(), run.getValue().take(true)))
+                .map(run -> new Parked(
+                        run.getKey(), run.getValue().at(clusterVersion).take(true)))
                 .toList();
         // A reader that starts from the checkpoint after this batch knows no names.
         boolean checkpoint = advance != null && settings.flushesBetween(advance.afterS(), advance.lastS());
@@ -454,7 +457,7 @@ final class Admission {
                         block.take(checkpoint
                                 || block.dictionaryBytes()
                                         > room.dictionaryBytes().getAsLong()),
-                        backfill.take(recordedThrough),
+                        backfill.take(recordedThrough, clusterVersion),
                         refusals.take(),
                         renewals.take(),
                         disksFull && renews)

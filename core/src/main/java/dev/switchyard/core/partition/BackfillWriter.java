@@ -3,7 +3,6 @@ package dev.switchyard.core.partition;
 import dev.switchyard.core.block.BlockWriter;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.block.ScannedRun;
-import dev.switchyard.protocol.EventReader;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers the backfilled events of the next batch. It costs nothing until there is one. */
@@ -21,20 +20,23 @@ final class BackfillWriter {
     }
 
     void add(ScannedRun run, int index) {
-        EventReader event = run.reread(index);
         block = block == null ? new BlockWriter(key) : block;
         block.addChecked(run, index);
-        earliestS = Math.min(earliestS, event.timeS());
-        bytes += event.mostPlainBytes();
+        earliestS = Math.min(earliestS, run.timeS(index));
+        bytes += run.rowBytes(index);
     }
 
     int weightBytes() {
         return WEIGHT * bytes;
     }
 
-    Backfill take(long recordedThrough) {
-        Backfill taken =
-                new Backfill(recordedThrough, earliestS, block == null ? Backfill.NONE.events() : block.take(true));
+    Backfill take(long recordedThrough, int clusterVersion) {
+        Backfill taken = new Backfill(
+                recordedThrough,
+                earliestS,
+                block == null
+                        ? Backfill.NONE.events()
+                        : block.at(clusterVersion).take(true));
         block = null;
         earliestS = Long.MAX_VALUE;
         bytes = 0;

@@ -3,7 +3,6 @@ package dev.switchyard.core.partition;
 import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.block.ScannedRun;
-import dev.switchyard.protocol.Bytes;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,13 +21,13 @@ final class EarlierKeys {
     }
 
     /** Appends the run's fingerprints once for each key, its own and some more, and returns those. */
-    List<KeySeeds> fingerprint(Bytes run, List<KeySeeds> more, Fingerprints into) {
+    List<KeySeeds> fingerprint(ScannedRun run, List<KeySeeds> more, Fingerprints into) {
         List<KeySeeds> keys = more.isEmpty()
                 ? inUse.get()
                 : Stream.concat(inUse.get().stream(), more.stream()).distinct().toList();
         for (KeySeeds key : keys) {
-            new ScannedRun(derived.computeIfAbsent(key, seeds -> new IdentityKey(seeds.high(), seeds.low())))
-                    .scan(run, into);
+            run.fingerprintUnder(
+                    derived.computeIfAbsent(key, seeds -> new IdentityKey(seeds.high(), seeds.low())), into);
         }
         return keys;
     }

@@ -41,8 +41,6 @@ final class HeldTenants {
 
     /** For a valid event. */
     boolean holds(ScannedRun run, int event) {
-        return !tenants.isEmpty()
-                && buckets.get(run.bucket(event))
-                && tenants.contains(run.reread(event).tenant());
+        return !tenants.isEmpty() && buckets.get(run.bucket(event)) && tenants.contains(run.tenant(event));
     }
 }

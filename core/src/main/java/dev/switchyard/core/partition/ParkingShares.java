@@ -1,7 +1,6 @@
 package dev.switchyard.core.partition;
 
 import dev.switchyard.core.block.ScannedRun;
-import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.HashMap;
@@ -74,26 +73,25 @@ final class ParkingShares {
             freeBytes = room.limitBytes() - usedBytes;
         }
         if (archived && freeBytes < -room.limitBytes()) {
-            turnAway(run.reread(index).tenant(), index);
+            turnAway(run.tenant(index), index);
             return false;
         }
         if (!counting) {
             return true;
         }
-        EventReader event = run.reread(index);
-        String tenant = event.tenant();
-        if (!due && byTenant.getOrDefault(tenant, 0L) + 2L * event.mostPlainBytes() > freeBytes) {
+        String tenant = run.tenant(index);
+        if (!due && byTenant.getOrDefault(tenant, 0L) + 2L * run.rowBytes(index) > freeBytes) {
             turnAway(tenant, index);
             return false;
         }
-        count(tenant, event, event.mostPlainBytes());
+        count(tenant, run.timeS(index), run.rowBytes(index));
         return true;
     }
 
     /** For an event of this run that took room, and turned out to be a duplicate. */
-    void giveBack(EventReader event) {
+    void giveBack(ScannedRun run, int index) {
         if (counting) {
-            count(event.tenant(), event, -event.mostPlainBytes());
+            count(run.tenant(index), run.timeS(index), -run.rowBytes(index));
         }
     }
 
@@ -107,8 +105,8 @@ final class ParkingShares {
         return turnedAway;
     }
 
-    private void count(String tenant, EventReader event, long bytes) {
-        long opensAtS = Window.containing(settings.smallestS(), event.timeS()).startS();
+    private void count(String tenant, long timeS, long bytes) {
+        long opensAtS = Window.containing(settings.smallestS(), timeS).startS();
         Map<String, Long> window = byWindow.computeIfAbsent(opensAtS, startS -> new HashMap<>());
         tableBytes += window.containsKey(tenant) ? 0 : entryBytes(tenant);
         window.merge(tenant, bytes, Long::sum);

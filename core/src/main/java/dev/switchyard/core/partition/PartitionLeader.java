@@ -3,6 +3,7 @@ package dev.switchyard.core.partition;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.block.Fingerprints;
+import dev.switchyard.core.block.PackedRun;
 import dev.switchyard.core.partition.PartitionEntry.Barrier;
 import dev.switchyard.core.partition.PartitionEntry.Batch;
 import dev.switchyard.core.refusal.RefusalRun;
@@ -143,14 +144,14 @@ public final class PartitionLeader {
         }
         if (admission == null || timeS == 0) {
             reply.accept(Verdicts.of(Outcome.NOT_LEADER));
-        } else if (run.length() > EventFormat.MAX_RUN_BYTES) {
+        } else if (Math.max(run.length(), PackedRun.weight(events)) > EventFormat.MAX_RUN_BYTES) {
             reply.accept(Verdicts.of(Outcome.MALFORMED));
         } else if (intake.isFromInbox() && timeS > namedS) {
             reply.accept(new Verdicts(Outcome.JUDGED, timeS, new byte[0]));
         } else if (catchingUp || (intake == Intake.ARCHIVED && namedS != timeS) || isBackedUp(nowMs)) {
             reply.accept(Verdicts.of(Outcome.OVERLOADED));
         } else {
-            if (admission.mostBytes() + 3L * run.length() > MAX_BATCH_BYTES) {
+            if (admission.mostBytes() + 3L * PackedRun.weight(events) > MAX_BATCH_BYTES) {
                 append(admission, null, nowMs);
             }
             buffers.note(run.array().length);

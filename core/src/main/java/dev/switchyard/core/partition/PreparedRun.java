@@ -2,6 +2,7 @@ package dev.switchyard.core.partition;
 
 import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.block.RowReader;
 import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.protocol.Bytes;
 
@@ -21,5 +22,11 @@ public final class PreparedRun {
     public void read(Bytes run) {
         fingerprints.clear();
         scanned.scan(run, fingerprints);
+    }
+
+    /** The same, with the reader of the caller's thread. */
+    public void read(Bytes run, RowReader reader) {
+        fingerprints.clear();
+        scanned.scan(run, reader, fingerprints);
     }
 }

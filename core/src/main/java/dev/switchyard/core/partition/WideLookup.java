@@ -1,9 +1,8 @@
 package dev.switchyard.core.partition;
 
 import dev.switchyard.core.block.Fingerprints;
+import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.core.partition.IdentityLookup.Search;
-import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Widths;
 import java.util.List;
@@ -51,7 +50,7 @@ final class WideLookup {
      */
     @Nullable
     Search find(
-            Bytes run,
+            ScannedRun run,
             Fingerprints identities,
             List<KeySeeds> keys,
             Partitioner partitioner,
@@ -97,16 +96,18 @@ final class WideLookup {
     }
 
     private @Nullable Inquiry inquire(
-            Bytes run, Fingerprints identities, List<KeySeeds> keys, Partitioner partitioner) {
+            ScannedRun run, Fingerprints identities, List<KeySeeds> keys, Partitioner partitioner) {
         Widths widths = partitioner.widths();
         Inquiry made = null;
-        EventReader reader = new EventReader(run);
-        for (int event = 0; reader.next(); event++) {
-            int bucket = reader.bucket();
-            if (widths.of(bucket) == 1 || partitioner.log(reader) != ownLog) {
+        for (int event = 0; event < run.count(); event++) {
+            int bucket = run.tenantsBucket(event);
+            if (widths.of(bucket) == 1) {
                 continue;
             }
-            long idHash = Partitioner.idHash(reader.array(), reader.idOffset(), reader.idLength());
+            long idHash = run.idHash(event);
+            if (partitioner.logAtWidth(bucket, idHash, widths.of(bucket)) != ownLog) {
+                continue;
+            }
             for (int earlier = widths.ever(bucket) - widths.of(bucket); earlier != 0; earlier &= earlier - 1) {
                 int log = partitioner.logAtWidth(bucket, idHash, Integer.lowestOneBit(earlier));
                 if (log == ownLog) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.RandomEvents;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Partitioner;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +42,8 @@ class BlockSplitterTest {
         Map<Integer, Dictionary> namesByPart = new TreeMap<>();
         Dictionary names = Dictionary.empty();
         for (int number = 1; number <= 24; number++) {
+            boolean older = number <= 20;
+            writer.at(older ? ClusterVersion.SECOND : ClusterVersion.THIRD);
             EventBlock block = RandomEvents.block(writer, blocks.apply(number), number % 2 == 0, new Fingerprints())
                     .copy();
             names = names.with(block);
@@ -53,6 +56,7 @@ class BlockSplitterTest {
             splitter.add(new BlockReader(block, names));
             if (number % 3 == 0) {
                 splitter.take((taken, part) -> {
+                    assertThat(taken.older()).isEqualTo(older);
                     namesByPart.put(
                             part,
                             namesByPart.getOrDefault(part, Dictionary.empty()).with(taken));

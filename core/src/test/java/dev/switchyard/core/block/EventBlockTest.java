@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.RandomEvents;
 import dev.switchyard.core.RandomEvents.Sample;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import java.math.BigDecimal;
@@ -24,6 +25,8 @@ import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EventBlockTest {
     private static final List<String> ODD_VALUES = List.of(
@@ -45,8 +48,10 @@ class EventBlockTest {
     private final RandomEvents events = new RandomEvents(1);
     private final BlockWriter writer = new BlockWriter(KEY);
 
-    @Test
-    void aRunOfBlocksGivesBackEveryEventAndItsFingerprint() {
+    @ParameterizedTest
+    @ValueSource(ints = {ClusterVersion.SECOND, ClusterVersion.THIRD})
+    void aRunOfBlocksGivesBackEveryEventAndItsFingerprint(int version) {
+        writer.at(version);
         Dictionary names = Dictionary.empty();
         for (int i = 0; i < 200; i++) {
             List<Sample> written = events.next(i % 7 * 20, 500, 10_000);
@@ -87,8 +92,10 @@ class EventBlockTest {
         assertThat(fresh).isEqualTo(2);
     }
 
-    @Test
-    void anyRestComesBackAsItWasSpelledButForSpaceAndReadsAsItsJsonDoes() {
+    @ParameterizedTest
+    @ValueSource(ints = {ClusterVersion.SECOND, ClusterVersion.THIRD})
+    void anyRestComesBackAsItWasSpelledButForSpaceAndReadsAsItsJsonDoes(int version) {
+        writer.at(version);
         Random random = new Random(1);
         Dictionary names = Dictionary.empty();
         for (int i = 0; i < 60; i++) {
@@ -108,8 +115,10 @@ class EventBlockTest {
         }
     }
 
-    @Test
-    void aRestThatIsNoJsonComesBackAsItWas() {
+    @ParameterizedTest
+    @ValueSource(ints = {ClusterVersion.SECOND, ClusterVersion.THIRD})
+    void aRestThatIsNoJsonComesBackAsItWas(int version) {
+        writer.at(version);
         Random random = new Random(2);
         List<Sample> written = new ArrayList<>();
         for (int i = 0; i < 20_000; i++) {
@@ -123,8 +132,10 @@ class EventBlockTest {
         assertHolds(BlockReader.alone(block(writer, written, true, new Fingerprints())), written);
     }
 
-    @Test
-    void theChosenEventsOfWholeRunsComeBackThoughTheirShapesAreMixedAndSomeAreDamaged() {
+    @ParameterizedTest
+    @ValueSource(ints = {ClusterVersion.SECOND, ClusterVersion.THIRD})
+    void theChosenEventsOfWholeRunsComeBackThoughTheirShapesAreMixedAndSomeAreDamaged(int version) {
+        writer.at(version);
         Random random = new Random(5);
         ScannedRun run = new ScannedRun(KEY);
         Dictionary names = Dictionary.empty();
@@ -145,7 +156,8 @@ class EventBlockTest {
                 int[] chosen = IntStream.range(0, sent.size())
                         .filter(event -> random.nextInt(4) > 0)
                         .toArray();
-                run.scan(Bytes.of(RandomEvents.encode(sent).copy()), new Fingerprints());
+                Bytes rows = Bytes.of(RandomEvents.encode(sent).copy());
+                run.scan(runs % 2 == 0 ? rows : new RunPacker().pack(rows), new Fingerprints());
                 writer.number(run);
                 writer.add(run, chosen, chosen.length);
                 Arrays.stream(chosen).mapToObj(sent::get).forEach(written::add);
@@ -157,8 +169,10 @@ class EventBlockTest {
         }
     }
 
-    @Test
-    void valuesThatNearlyFitAPatternOrAPrefixAndMoreKeysThanThereIsRoomForComeBack() {
+    @ParameterizedTest
+    @ValueSource(ints = {ClusterVersion.SECOND, ClusterVersion.THIRD})
+    void valuesThatNearlyFitAPatternOrAPrefixAndMoreKeysThanThereIsRoomForComeBack(int version) {
+        writer.at(version);
         Random random = new Random(6);
         Dictionary names = Dictionary.empty();
         for (int blocks = 0; blocks < 40; blocks++) {
@@ -202,9 +216,8 @@ class EventBlockTest {
             long[] numbers = random.longs(1 + random.nextInt(40))
                     .map(number -> (number >> shift) / unit * unit)
                     .toArray();
-            Arrays.stream(numbers).forEach(column::add);
             Encoder out = new Encoder();
-            column.writeTo(out, unit);
+            column.setTo(numbers, numbers.length).writeTo(out, unit);
 
             PackedNumbers stored =
                     new PackedNumbers(new Decoder(out.putFixed(-1).bytes()), numbers.length);
@@ -213,6 +226,56 @@ class EventBlockTest {
                             .toArray())
                     .isEqualTo(numbers);
         }
+    }
+
+    @Test
+    void aColumnOfShortNumbersOfAnyWidthGivesThemBack() {
+        Random random = new Random(4);
+        for (int round = 0; round < 2000; round++) {
+            int[] numbers =
+                    random.ints(random.nextInt(40), -2, (1 << round % 28) - 1).toArray();
+            Encoder out = new Encoder(0);
+            PackedNumbers.write(out, numbers, numbers.length);
+            int[] read = new int[numbers.length];
+            new PackedNumbers(new Decoder(out.putFixed(-1).bytes()), read.length).getAll(read, 0, read.length);
+            assertThat(read).isEqualTo(numbers);
+        }
+    }
+
+    @Test
+    void theNumberingGoesOnFromBlocksOfTheOlderFormatToThoseOfTheNewer() {
+        Dictionary names = Dictionary.empty();
+        for (int version : List.of(ClusterVersion.FIRST, ClusterVersion.SECOND, ClusterVersion.THIRD)) {
+            List<Sample> written = events.next(500, 50, 60);
+            EventBlock block = block(writer.at(version), written, false, new Fingerprints());
+            names = names.with(block);
+            assertThat(block.older()).isEqualTo(version < ClusterVersion.THIRD);
+            assertHolds(new BlockReader(block, names), written);
+        }
+    }
+
+    @Test
+    void aBlockOfTheOlderFormatWithMorePiecesThanThatCanNumberKeepsToItsBound() {
+        writer.at(ClusterVersion.SECOND);
+        List<Sample> written = new ArrayList<>();
+        for (int runs = 0; runs < 12; runs++) {
+            List<Sample> sent = IntStream.range(2000 * runs, 2000 * runs + 2000)
+                    .mapToObj(key -> withRest("{\"key-%d\":1}".formatted(key)))
+                    .toList();
+            ScannedRun run = new ScannedRun(KEY);
+            run.scan(RandomEvents.encode(sent), new Fingerprints());
+            writer.number(run);
+            writer.add(run, IntStream.range(0, sent.size()).toArray(), sent.size());
+            written.addAll(sent);
+        }
+        int most = writer.mostBytes();
+        EventBlock block = writer.take(false).copy();
+        assertThat(block.bytes()).isLessThanOrEqualTo(most);
+        BlockReader reader = BlockReader.alone(block);
+        assertHolds(reader, written);
+        EventColumns columns = new EventColumns();
+        columns.read(reader);
+        assertThat(Arrays.stream(columns.rests.pieces).max()).hasValue(PieceFormat.MAX_PIECES);
     }
 
     @Test

@@ -8,8 +8,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.Dictionary;
+import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.block.Fingerprints;
+import dev.switchyard.core.block.PackedRun;
+import dev.switchyard.core.block.RunPacker;
+import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.PieceTable;
@@ -29,6 +34,8 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A leader makes the same of the runs that gateways have packed as of their text. */
 class PackedRunTest {
@@ -76,19 +83,46 @@ class PackedRunTest {
                 .mapToObj(key -> "'k%d':'%s'".formatted(key, "x".repeat(200)))
                 .collect(Collectors.joining(","));
         String late = event(new Random(1), data).replaceFirst("\"20\\d\\d-", "\"2001-");
-        Bytes run = decode(late.repeat(100), new PieceTable(1));
+        Bytes run = new RunPacker().pack(decode(late.repeat(100), new PieceTable(1)));
         Admission admission = admission();
 
         judge(admission, run);
 
         assertThat(admission.takeBatch(0, 0, 0, 0, null, false).length())
-                .isBetween(100 * data.length(), 3 * run.length());
+                .isBetween(100 * data.length(), 3 * PackedRun.weight(run));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {ClusterVersion.SECOND, ClusterVersion.THIRD})
+    void acceptedParkedAndBackfilledEventsAreStoredAsTheOlderReleaseReadsThemUntilTheUpgradeIsFinal(int version) {
+        Random random = new Random(1);
+        Admission admission = admission();
+        Timeline.founding("v1", false, version).routing().epochs().forEach(admission::follow);
+        String body = Stream.generate(() -> event(random, "'a':1")).limit(200).collect(Collectors.joining());
+        Draft draft = new Draft(0, new Fingerprints());
+        admission.judge(decode(body, null), null, NOW_S, NOW_S * 1000, Intake.BACKFILL, Verdict.ADJUSTED, null, draft);
+
+        var batch = (PartitionEntry.Batch) PartitionEntry.decode(admission.takeBatch(0, 0, 0, 0, null, false));
+        assertThat(List.of(
+                        batch.events(),
+                        batch.parked().get(0).events(),
+                        batch.backfill().events()))
+                .noneMatch(block -> block.events().isEmpty())
+                .extracting(EventBlock::older)
+                .containsOnly(version < ClusterVersion.THIRD);
+    }
+
+    @Test
+    void aLeaderThatKnowsNoEpochYetWritesWhatTheOlderReleaseReads() {
+        var batch = (PartitionEntry.Batch) PartitionEntry.decode(admission().takeBatch(0, 0, 0, 0, null, false));
+        assertThat(batch.events().older()).isTrue();
     }
 
     private static List<String> history(boolean packed, int batchesPerLeader, Function<Random, String> data) {
         Random random = new Random(1);
         List<PieceTable> gateways =
                 LongStream.range(0, 3).mapToObj(PieceTable::new).toList();
+        RunPacker packer = new RunPacker();
         List<String> history = new ArrayList<>();
         Admission admission = admission();
         Dictionary names = Dictionary.empty();
@@ -99,8 +133,10 @@ class PackedRunTest {
                 String body = Stream.generate(() -> event(random, data.apply(random)))
                         .limit(90)
                         .collect(Collectors.joining());
-                history.add(Arrays.toString(
-                        judge(admission, decode(body, packed ? gateway : null)).codes()));
+                // Only one of the three is of an older release, or has the leader on its own node.
+                Bytes rows = decode(body, packed ? gateway : null);
+                Bytes run = packed && runs > 0 ? packer.pack(rows) : rows;
+                history.add(Arrays.toString(judge(admission, run).codes()));
             }
             var batch = (PartitionEntry.Batch) PartitionEntry.decode(admission.takeBatch(0, number, 0, 0, null, false));
             names = names.with(batch.events());

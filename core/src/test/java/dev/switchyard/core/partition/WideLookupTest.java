@@ -2,7 +2,9 @@ package dev.switchyard.core.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.RandomEvents;
 import dev.switchyard.core.block.Fingerprints;
+import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
@@ -130,7 +132,7 @@ class WideLookupTest implements Inquiry.Peers {
         List<KeySeeds> keys = lookup.earlierKeys();
         Fingerprints identities = new Fingerprints();
         IntStream.rangeClosed(0, keys.size()).forEach(key -> identities.add(key, key));
-        return lookup.find(RUN, identities, keys, WIDE, found, finished);
+        return lookup.find(scanned(RUN), identities, keys, WIDE, found, finished);
     }
 
     @Override
@@ -185,5 +187,11 @@ class WideLookupTest implements Inquiry.Peers {
                 return run.bytes();
             }
         }
+    }
+
+    private static ScannedRun scanned(Bytes run) {
+        ScannedRun scanned = new ScannedRun(RandomEvents.KEY);
+        scanned.scan(run, new Fingerprints());
+        return scanned;
     }
 }

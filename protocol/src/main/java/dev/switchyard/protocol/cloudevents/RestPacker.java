@@ -30,7 +30,7 @@ public final class RestPacker extends ValueScanner {
     private static final int CLOSES_ONE = MAX_DEPTH + 1;
     private static final int BEGINS_REST = CLOSES_ONE * CLOSES_ONE;
 
-    final PieceTable pieces;
+    public final PieceTable pieces;
     final Layouts layouts = new Layouts();
     private final Fields fields = new Fields();
     final Field data = fields.add(fields.root, Bytes.utf8("\"data\""));

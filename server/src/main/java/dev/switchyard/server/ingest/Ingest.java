@@ -126,9 +126,10 @@ public final class Ingest implements AutoCloseable {
         backfillRelay = new Relay(host, localBackfill, calling.apply(IngestProtocol.BACKFILL));
         clientRelay = new Relay(host, fromClients, calling.apply(IngestProtocol.CLIENT_SUBMIT));
         clientBackfillRelay = new Relay(host, backfillFromClients, calling.apply(IngestProtocol.CLIENT_BACKFILL));
+        Packing packing = new Packing(() -> link.timeline().routing().clusterVersion());
         Carrier events = route.carrier(
-                carrier(self, local, calling.apply(IngestProtocol.SUBMIT)),
-                carrier(self, relay, calling.apply(IngestProtocol.RELAY)));
+                carrier(self, local, packing.around(calling.apply(IngestProtocol.SUBMIT))),
+                packing.around(carrier(self, relay, calling.apply(IngestProtocol.RELAY))));
         toLeaders = new EventRouter(settings.partitioner(), route, events, policy, routing);
         Carrier backfills = route.carrier(
                 carrier(self, localBackfill, calling.apply(IngestProtocol.BACKFILL)),

@@ -1,6 +1,8 @@
 package dev.switchyard.server.partition;
 
 import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.block.PackedRun;
+import dev.switchyard.core.block.RowReader;
 import dev.switchyard.core.partition.PreparedRun;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.MalformedException;
@@ -26,6 +28,8 @@ final class RunHelpers {
 
     private static final int MOST_RUNS = 512;
 
+    private static final ThreadLocal<RowReader> READERS = ThreadLocal.withInitial(RowReader::new);
+
     private final IdentityKey key;
 
     private final Semaphore room;
@@ -43,12 +47,13 @@ final class RunHelpers {
     /** Works on the caller's thread, which has just copied the run. Null if the leader is to do it all. */
     @Nullable
     PreparedRun prepare(int log, Bytes run) {
-        if (run.length() < LEAST_BYTES || run.length() > MOST_BYTES || !room.tryAcquire()) {
+        int weight = PackedRun.weight(run);
+        if (weight < LEAST_BYTES || weight > MOST_BYTES || !room.tryAcquire()) {
             return null;
         }
         PreparedRun prepared = Objects.requireNonNullElseGet(spares.poll(), () -> new PreparedRun(key));
         try {
-            prepared.read(run);
+            prepared.read(run, READERS.get());
             return prepared;
         } catch (MalformedException leftToTheLeader) {
             room.release();
@@ -58,7 +63,7 @@ final class RunHelpers {
 
     void answered(PreparedRun prepared, Verdicts.Outcome outcome) {
         if (outcome == Verdicts.Outcome.JUDGED) {
-            prepared.read(Bytes.EMPTY); // It would keep the request's array.
+            prepared.read(Bytes.EMPTY, READERS.get()); // It would keep the request's array.
             spares.push(prepared);
         }
         room.release();

@@ -1,5 +1,6 @@
 package dev.switchyard.simulator.check;
 
+import dev.switchyard.core.block.RunPacker;
 import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -34,6 +35,12 @@ public record Usage(
                     Bytes.EMPTY);
         }
         return out.bytes();
+    }
+
+    /** As a leader gets them: mostly packed by another node's gateway. Backfills are always rows. */
+    public static Bytes asSent(List<Usage> events, boolean backfill) {
+        Bytes rows = encode(events);
+        return backfill || rows.length() % 3 == 0 ? rows : new RunPacker().pack(rows);
     }
 
     /** Whether it is the same event, however its value is spelled. */

@@ -1,6 +1,7 @@
 package dev.switchyard.server.ingest.refused;
 
 import dev.switchyard.core.backfill.late.FormerHomes;
+import dev.switchyard.core.block.PackedRun;
 import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.core.refusal.RefusalList;
 import dev.switchyard.protocol.Bytes;
@@ -186,7 +187,7 @@ public final class Refusals implements AutoCloseable {
     }
 
     private static List<Refusal> invalidOf(Bytes events, Verdicts verdicts) {
-        return recordsOf(events, verdicts, Verdict.INVALID::equals, (index, event) -> {
+        return recordsOf(PackedRun.rows(events), verdicts, Verdict.INVALID::equals, (index, event) -> {
             String detail = verdicts.details().getOrDefault(index, Verdicts.BAD_FORMAT);
             return Refusal.of(verdicts.loggedAtS(), Verdict.INVALID.code(), detail, event);
         });

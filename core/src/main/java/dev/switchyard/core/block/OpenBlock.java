@@ -1,0 +1,62 @@
+package dev.switchyard.core.block;
+
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Encoder;
+import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.EventWriter;
+import java.util.BitSet;
+
+/** One run's events in arrays, with the names that they use. It is used again for one run after another. */
+final class OpenBlock {
+    final Dictionary names = Dictionary.empty();
+    final EventColumns columns = new EventColumns();
+
+    /** The rows that break a limit. */
+    final BitSet invalid = new BitSet();
+
+    void clear() {
+        names.clear();
+        columns.clear();
+        invalid.clear();
+    }
+
+    /** For a block that defines all its own names. */
+    void read(EventBlock block) {
+        clear();
+        names.define(block);
+        columns.read(new BlockReader(block, names));
+    }
+
+    /** Appends an event as a row that needs nothing else. */
+    void writeRow(int event, Encoder out) {
+        EventWriter row = new EventWriter().begin(out, columns.timesNanos[event]);
+        row.endSeries(out.putRaw(names.series().get(columns.series[event])).size());
+        row.endSource(out.putRaw(names.sources().get(columns.sources[event])).size());
+        out.putVarint(columns.ids.storedLength(event)).putRaw(columns.ids.spelled(event));
+        row.putValue(out, columns.amount(event));
+        columns.rests.appendText(event, names.pieces()::plain, out);
+        row.end(out);
+    }
+
+    /** About the length of that row. No block takes much more for the event, though it be alone there. */
+    int rowBytes(int event) {
+        int bytes = EventFormat.HEAD_BYTES
+                + names.series().length(columns.series[event])
+                + names.sources().length(columns.sources[event])
+                + 1
+                + columns.ids.form(event).spelledBytes
+                + columns.rests.values.length(event);
+        for (int place = columns.rests.starts[event]; place < columns.rests.starts[event + 1]; place++) {
+            int piece = columns.rests.pieces[place];
+            bytes += piece == RestColumn.WHOLE ? 0 : names.pieces().definitions.length(piece - 1);
+        }
+        return bytes;
+    }
+
+    /** @param columnBytes receives the block's columns */
+    EventBlock toBlock(Encoder columnBytes) {
+        columns.write(columnBytes, false);
+        Bytes pieces = names.pieces().definitions.all();
+        return EventBlock.of(true, names.series().all(), names.sources().all(), pieces, columnBytes.bytes());
+    }
+}
