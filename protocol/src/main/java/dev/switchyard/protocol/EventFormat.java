@@ -97,6 +97,12 @@ public final class EventFormat {
         return packed ? lengths | Long.MIN_VALUE : lengths;
     }
 
+    public static void putHead(byte[] out, int at, long timeNanos, long digits, long sizes) {
+        Encoder.putFixedAt(out, at, timeNanos);
+        Encoder.putFixedAt(out, at + Long.BYTES, digits);
+        Encoder.putFixedAt(out, at + SIZES_AT, sizes);
+    }
+
     static int restLength(long sizes) {
         return (int) ((sizes & Long.MAX_VALUE) >>> 40);
     }
@@ -107,6 +113,12 @@ public final class EventFormat {
 
     /** Writes a name after its length, and returns where it ends. It needs the room of {@link Words#copy} after that. */
     public static int putName(byte[] out, int at, byte[] name, int offset, int length) {
+        if (length <= 2 * Long.BYTES && offset <= name.length - 2 * Long.BYTES) {
+            out[at] = (byte) length;
+            Encoder.putFixedAt(out, at + 1, Decoder.fixedAt(name, offset));
+            Encoder.putFixedAt(out, at + 1 + Long.BYTES, Decoder.fixedAt(name, offset + Long.BYTES));
+            return at + 1 + length;
+        }
         int from = Encoder.putVarintAt(out, at, length);
         Words.copy(name, offset, out, from, length);
         return from + length;

@@ -11,7 +11,7 @@ public final class HexPattern {
     /** Stands for a digit in {@link #text}. No JSON has this byte. */
     private static final byte DIGIT = 0;
 
-    private static final int MAX_BYTES = 128;
+    public static final int MAX_BYTES = 128;
     private static final int LEAST_RUN = 4;
     private static final int LEAST_DIGITS = 6;
     private static final byte[] DIGITS = Bytes.utf8("0123456789abcdef").array();

@@ -25,6 +25,9 @@ final class BatchReader {
     private @Nullable EventParser parser;
     private int count;
 
+    /** Whether the scanner took the last value. */
+    private boolean scanned;
+
     BatchReader(Bytes body, int maxEvents, Encoder run, @Nullable PieceTable pieces) {
         this.pieces = pieces;
         this.body = withSlack(Text.withoutByteOrderMark(body));
@@ -90,12 +93,20 @@ final class BatchReader {
             if (first == '[') {
                 for (boolean more = json.enter(']'); more; more = json.hasNext(']')) {
                     readElement(json);
+                    readOn(json, true);
                 }
             } else if (first == '{') {
                 readNext(json);
+                readOn(json, false);
             } else {
                 throw json.broken("'{' or '['");
             }
+        }
+    }
+
+    private void readOn(JsonScanner json, boolean inArray) {
+        if (scanned) {
+            count += json.scanOn(scanner, inArray, maxEvents - count, run);
         }
     }
 
@@ -122,7 +133,8 @@ final class BatchReader {
 
     /** Appends the next value to the run, or returns why it is not a valid event. */
     private @Nullable String readEvent(JsonScanner json) {
-        if (json.peek() == '{' && json.scanEvent(scanner, run, pieces)) {
+        scanned = json.peek() == '{' && json.scanEvent(scanner, run, pieces);
+        if (scanned) {
             return null;
         }
         parser = parser == null ? new EventParser() : parser;

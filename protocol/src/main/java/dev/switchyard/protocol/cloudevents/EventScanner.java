@@ -59,8 +59,6 @@ final class EventScanner extends ValueScanner {
         }
     }
 
-    private final ScannedEvent event = new ScannedEvent();
-
     /** A sender uses one content type for all its events. */
     private Text contentType = Text.of("application/json");
 
@@ -69,7 +67,12 @@ final class EventScanner extends ValueScanner {
     private boolean mayHoldEvent;
 
     /** That of the last table. */
-    private RestPacker packer = new RestPacker(new PieceTable(0));
+    private LayoutReader packer = new LayoutReader(new PieceTable(0));
+
+    private ScannedEvent event = packer.event;
+
+    /** Whether the last event was in a known layout. */
+    private boolean followed;
 
     private boolean packing;
 
@@ -90,9 +93,11 @@ final class EventScanner extends ValueScanner {
     int read(byte[] array, int from, int end, Encoder run, @Nullable PieceTable pieces) {
         begin(array, end);
         packing = pieces != null;
+        followed = false;
         if (pieces != null) {
             if (packer.pieces != pieces) {
-                packer = new RestPacker(pieces);
+                packer = new LayoutReader(pieces);
+                event = packer.event;
             }
 
             int eventEnd = readPacking(from, run);
@@ -106,15 +111,17 @@ final class EventScanner extends ValueScanner {
 
     private int readPacking(int from, Encoder run) {
         Layouts layouts = packer.layouts;
+        packer.begin(json, limit);
         if (layouts.isWorthTrying()) {
-            int end = followLayout(from);
+            int end = packer.readOne(from, run);
             if (end >= 0) {
-                layouts.hit();
-                return event.write(json, end - from, run, packer) ? end : -1;
+                layouts.hit(1);
+                followed = true;
+                return end;
             }
             layouts.missed();
+            packer.begin(json, limit);
         }
-        packer.begin(json, limit);
         packer.clear();
         int end = scan(from, run);
         if (end >= 0 && !event.keepsSpelling(json)) {
@@ -124,44 +131,18 @@ final class EventScanner extends ValueScanner {
         return end;
     }
 
-    /** Finds the values of an event that is laid out as an earlier one was. Returns where it ends, or -1. */
-    private int followLayout(int from) {
-        byte[] text = json;
-        event.clear();
-        packer.clear();
-        Layouts.Step step = packer.layouts.first();
-        for (int at = from; at < limit; step = step.next) {
-            long first = fixedAt(text, at);
-            long second = fixedAt(text, at + Long.BYTES);
-            while (step != null && !step.begins(first, second)) {
-                step = step.otherwise;
-            }
-            if (step == null) {
-                break;
-            }
-            at += step.length;
-            if (step.value.kind() == Layouts.END) {
-                return at <= limit && !event.keepsSpelling(text) ? at : -1;
-            }
-            at = readAs(step.value, at);
-        }
-        return -1;
+    /**
+     * Goes on after an event that it has just read, while more follow in known layouts. Returns where the last ends, and
+     * {@link #countReadOn} how many they were.
+     */
+    int readOn(int from, boolean inArray, int most, Encoder run) {
+        int end = packer.readOn(from, inArray, followed ? most : 0, run);
+        packer.layouts.hit(packer.count);
+        return end;
     }
 
-    private int readAs(Layouts.Value value, int from) {
-        ScannedEvent.Span name = value.name();
-        ValuePacker values = value.packer();
-        if (name != null) {
-            return name(from, name);
-        }
-        if (values == null) {
-            return value.kind() == Layouts.TIME ? time(from) : value.kind() == Layouts.AMOUNT ? amount(from) : from;
-        }
-        // An object's members are packed one by one, and an attribute that is null is left out.
-        byte first = json[from];
-        boolean isOneValue = first == '{' ? json[from + 1] == '}' : first != 'n' || value.depth() > 1;
-        int end = isOneValue ? value(from, value.depth() + 1) : giveUp();
-        return end < limit && packer.write(values, json, from, end - from) ? end : giveUp();
+    int countReadOn() {
+        return packer.count;
     }
 
     void endBody() {
@@ -224,7 +205,7 @@ final class EventScanner extends ValueScanner {
             return rareMember(at);
         }
         int from = valueOf(bit, keyEnd);
-        return noted(Layouts.NAME, name, from, name(from, name));
+        return noted(bit == ID ? Layouts.ID : Layouts.NAME, name, from, name(from, name));
     }
 
     private int noted(int kind, ScannedEvent.@Nullable Span name, int from, int end) {
@@ -343,7 +324,7 @@ final class EventScanner extends ValueScanner {
             if (keyIsValue()) {
                 hasValue = true;
                 boolean kept = keyHead != VALUE;
-                int end = amount(valueFrom);
+                int end = event.scanAmount(this, valueFrom);
                 event.mayKeepSpelling &= !kept;
                 at = kept && end < limit ? keep(at, valueFrom, ATTRIBUTE_DEPTH + 1, event.data) : end;
             } else {
@@ -374,7 +355,7 @@ final class EventScanner extends ValueScanner {
             if (field.role == Field.Role.AMOUNT) {
                 amount = field;
                 amountFrom = valueFrom;
-                at = skipSpace(noted(Layouts.AMOUNT, null, valueFrom, amount(valueFrom)));
+                at = skipSpace(noted(Layouts.AMOUNT, null, valueFrom, event.scanAmount(this, valueFrom)));
             } else {
                 at = skipSpace(rest.pack(field, valueFrom));
             }
@@ -388,17 +369,5 @@ final class EventScanner extends ValueScanner {
         }
         rest.leaveObject();
         return at + 1;
-    }
-
-    private int amount(int from) {
-        if (json[from] != '"') {
-            int end = literal(from);
-            event.amount.set(from, json[from] == 'n' ? from : end);
-            return end;
-        }
-        int quote = plainEnd(from + 1);
-        event.amount.set(from + 1, quote);
-        event.mayKeepSpelling = true;
-        return json[quote] != '"' || quote == from + 1 ? giveUp() : quote + 1;
     }
 }

@@ -65,6 +65,12 @@ final class JsonScanner {
         return eventEnd >= 0;
     }
 
+    /** Passes over the events after that one which the scanner appends too, and returns how many they are. */
+    int scanOn(EventScanner scanner, boolean inArray, int most, Encoder run) {
+        at = scanner.readOn(at, inArray, most, run);
+        return scanner.countReadOn();
+    }
+
     /** Appends the source as it was spelled, from an earlier position up to here. */
     void copyFrom(int position, Encoder out) {
         out.putRaw(array, position, at - position);

@@ -2,9 +2,11 @@ package dev.switchyard.protocol.cloudevents;
 
 import static dev.switchyard.protocol.Decoder.fixedAt;
 
+import dev.switchyard.protocol.HexPattern;
 import dev.switchyard.protocol.Words;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,17 +14,24 @@ import org.jspecify.annotations.Nullable;
  * that was valid needs no key found or checked. Where spellings are too many, it stands aside. See journal/packing-at-the-gateway.md.
  */
 final class Layouts {
-    // What follows a step's text.
+    // What follows a step's text. The quotes of the first three are part of the text around them.
     static final int NAME = 0;
-    static final int TIME = 1;
-    static final int AMOUNT = 2;
-    static final int PACKED = 3;
-    static final int MORE_TEXT = 4;
-    static final int END = 5;
+    static final int ID = 1;
+    static final int TIME = 2;
+    static final int AMOUNT = 3;
+    static final int PACKED = 4;
+    static final int MORE_TEXT = 5;
+    static final int END = 6;
+
+    // What a step may expect in the place of any PACKED value.
+    static final int WORD = 7;
+    static final int HEX = 8;
+    static final int DECIMAL = 9;
+
+    static final int MAX_VALUES = 64;
 
     private static final int STEP_BYTES = 2 * Long.BYTES;
     private static final int MAX_STEPS = 512;
-    private static final int MAX_VALUES = 64;
 
     /** Learning an event's layout costs as much as so many hits gain. */
     private static final int HITS_PER_MISS = 8;
@@ -34,6 +43,17 @@ final class Layouts {
     static final class Step {
         final int length;
         final Value value;
+        final int leadBytes;
+
+        /** The value's kind, or what its packer has {@linkplain ValuePacker#teach taught} the step. */
+        int expected;
+
+        // Of the HEX or DECIMAL that it expects.
+        int piece;
+        int scale;
+
+        @Nullable
+        HexPattern pattern;
 
         /** The first of those that may follow it. */
         @Nullable
@@ -43,6 +63,8 @@ final class Layouts {
         @Nullable
         Step otherwise;
 
+        private final ScannedEvent.@Nullable Span span;
+        private final @Nullable ValuePacker packer;
         private final long first;
         private final long firstMask;
         private final long second;
@@ -51,10 +73,22 @@ final class Layouts {
         private Step(byte[] json, int from, int length, Value value) {
             this.length = length;
             this.value = value;
+            expected = value.kind;
+            span = value.name;
+            packer = value.packer;
+            leadBytes = packer == null ? 0 : packer.leadBytes;
             firstMask = Words.mask(length);
             secondMask = Words.mask(length - Long.BYTES);
             first = fixedAt(json, from) & firstMask;
             second = fixedAt(json, from + Long.BYTES) & secondMask;
+        }
+
+        ScannedEvent.Span span() {
+            return Objects.requireNonNull(span);
+        }
+
+        ValuePacker packer() {
+            return Objects.requireNonNull(packer);
         }
 
         boolean begins(long firstWord, long secondWord) {
@@ -99,8 +133,8 @@ final class Layouts {
         return root.next;
     }
 
-    void hit() {
-        credit += credit < FULL_CREDIT ? 1 : 0;
+    void hit(int events) {
+        credit = Math.min(FULL_CREDIT, credit + events);
     }
 
     /** It then takes note of values until {@link #endLearning}. */
@@ -112,7 +146,8 @@ final class Layouts {
 
     void note(int kind, ScannedEvent.@Nullable Span name, int from, int end) {
         if (learning) {
-            note(new Value(kind, name, null, 0), from, end);
+            int quote = kind == AMOUNT ? 0 : 1;
+            note(new Value(kind, name, null, 0), from + quote, end - quote);
         }
     }
 

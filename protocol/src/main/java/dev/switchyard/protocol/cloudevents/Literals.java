@@ -44,18 +44,8 @@ final class Literals {
 
     /** Where the number that starts here ends, or -1. */
     static int numberEnd(byte[] array, int from, int end) {
-        // Most have no sign or exponent, and end within a word.
-        long word = Words.at(array, from);
-        long others = Words.nonDigits(word);
-        int whole = Words.first(others);
-        boolean point = (byte) (word >>> (whole * Byte.SIZE)) == '.';
-        int length = point ? Words.first(others & (others - 1)) : whole;
-        boolean plain = whole > 0
-                && length < Long.BYTES
-                && length != whole + 1
-                && ((byte) word != '0' || whole == 1)
-                && ((byte) (word >>> (length * Byte.SIZE)) | 0x20) != 'e';
-        return plain && length <= end - from ? from + length : anyNumberEnd(array, from, end);
+        int length = ShortNumber.length(Words.at(array, from));
+        return length > 0 && length <= end - from ? from + length : anyNumberEnd(array, from, end);
     }
 
     private static int anyNumberEnd(byte[] array, int from, int end) {

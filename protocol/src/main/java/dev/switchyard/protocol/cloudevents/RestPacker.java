@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * Checks JSON and turns it into a {@link PackedRest}, in one pass. It remembers each key as a {@link Field}, so that one
  * comparison finds the key's end, whether it is repeated, and how its values are packed. Space between tokens is dropped.
  */
-public final class RestPacker extends ValueScanner {
+public class RestPacker extends ValueScanner {
     /** What is longer travels as text, since the limit on a rest counts its space. */
     static final int MAX_SENT_BYTES = EventFormat.MAX_REST_BYTES / 2;
 
@@ -38,10 +38,10 @@ public final class RestPacker extends ValueScanner {
 
     // Of the rest that is being packed.
     private long serial;
-    private byte[] out = new byte[256];
-    private int size;
-    private int textBytes;
     private int nextLead;
+    byte[] out = new byte[256];
+    int size;
+    int textBytes;
 
     /** After {@link #pack(byte[], int, int)}. */
     boolean hasInterpretedKey;
@@ -158,13 +158,18 @@ public final class RestPacker extends ValueScanner {
         if (length > PackedRest.MAX_VALUE_BYTES - SPARE_BYTES) {
             return false;
         }
-        if (out.length - size < length + SPARE_BYTES) {
-            out = Arrays.copyOf(out, 2 * size + length + SPARE_BYTES);
-        }
-        int end = values.write(text, from, length, out, size);
+        int end = values.write(text, from, length, room(length), size);
         size = Math.max(size, end);
         textBytes += values.leadBytes + length;
         return end != ValuePacker.NO_PIECE;
+    }
+
+    /** For a value of so many bytes. */
+    final byte[] room(int length) {
+        if (out.length - size < length + SPARE_BYTES) {
+            out = Arrays.copyOf(out, 2 * (size + length) + SPARE_BYTES);
+        }
+        return out;
     }
 
     private @Nullable ValuePacker newPacker(Field field) {

@@ -16,12 +16,17 @@ final class ScannedEvent {
     static final int MOST_GROWTH_BYTES = 64 + Words.COPY_SLACK;
 
     static final class Span {
+        int length;
         private int from;
-        private int length;
 
         void set(int newFrom, int end) {
             from = newFrom;
             length = end - newFrom;
+        }
+
+        /** As {@link EventFormat#putName}. */
+        int putName(byte[] text, byte[] out, int at) {
+            return EventFormat.putName(out, at, text, from, length);
         }
 
         boolean isEmpty() {
@@ -57,6 +62,20 @@ final class ScannedEvent {
         mayKeepSpelling = false;
     }
 
+    /** Finds the amount that starts here, and returns where it ends. */
+    int scanAmount(ValueScanner in, int from) {
+        byte[] json = in.json;
+        if (json[from] != '"') {
+            int end = in.literal(from);
+            amount.set(from, json[from] == 'n' ? from : end);
+            return end;
+        }
+        int quote = in.plainEnd(from + 1);
+        amount.set(from + 1, quote);
+        mayKeepSpelling = true;
+        return json[quote] != '"' || quote == from + 1 ? in.giveUp() : quote + 1;
+    }
+
     /**
      * Appends the event. If it is not plainly valid, it appends nothing and returns false.
      *
@@ -77,26 +96,22 @@ final class ScannedEvent {
         int packedBytes = packer == null ? 0 : packer.size();
         byte[] out = run.extend(jsonBytes + packedBytes + MOST_GROWTH_BYTES);
         int seriesFrom = start + EventFormat.HEAD_BYTES;
-        int seriesEnd = putName(nameText, meter, out, putName(nameText, tenant, out, seriesFrom));
-        int sourceEnd = putName(nameText, source, out, seriesEnd);
+        int seriesEnd = meter.putName(nameText, out, tenant.putName(nameText, out, seriesFrom));
+        int sourceEnd = source.putName(nameText, out, seriesEnd);
         int idEnd = EventFormat.putId(out, sourceEnd, nameText, id.from, id.length);
         int restFrom = value.isNarrow() ? idEnd : putWideAmount(out, idEnd);
         int restEnd = packer == null ? putRest(json, out, restFrom) : packer.copyTo(out, start, restFrom);
         int scale = EventFormat.scaleOf(value);
-        Encoder.putFixedAt(out, start, timeNanos);
-        Encoder.putFixedAt(out, start + Long.BYTES, scale < 0 ? 0 : value.unscaled());
-        Encoder.putFixedAt(
-                out,
-                start + 2 * Long.BYTES,
-                EventFormat.sizes(
-                        seriesEnd - seriesFrom, sourceEnd - seriesEnd, scale, restEnd - restFrom, packedBytes > 0));
+        long sizes = EventFormat.sizes(
+                seriesEnd - seriesFrom, sourceEnd - seriesEnd, scale, restEnd - restFrom, packedBytes > 0);
+        EventFormat.putHead(out, start, timeNanos, scale < 0 ? 0 : value.unscaled(), sizes);
         boolean fits = restEnd - restFrom <= EventFormat.MAX_REST_BYTES;
         run.truncate(fits ? restEnd : start);
         return fits;
     }
 
     /** A time that cannot be read comes out as a clamped one. */
-    private long readTime(byte[] json) {
+    long readTime(byte[] json) {
         try {
             return times.read(json, time.from, time.from + time.length);
         } catch (DateTimeException e) {
@@ -128,10 +143,6 @@ final class ScannedEvent {
             name.set(from, scratch.size());
         }
         return scratch.array();
-    }
-
-    private static int putName(byte[] text, Span name, byte[] out, int at) {
-        return EventFormat.putName(out, at, text, name.from, name.length);
     }
 
     private int putWideAmount(byte[] out, int at) {

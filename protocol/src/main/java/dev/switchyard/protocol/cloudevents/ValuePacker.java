@@ -1,6 +1,7 @@
 package dev.switchyard.protocol.cloudevents;
 
 import static dev.switchyard.protocol.PackedRest.HEAD_BYTES;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -53,8 +54,13 @@ final class ValuePacker {
     private int patternCount;
     private int guesses;
 
+    /** That of the first pattern, if all that fits it is a valid string. Other digits could make an escape invalid. */
+    private int plainPatternPiece;
+
     /** By scale. */
     private final int[] decimalPieces = new int[MAX_DECIMAL_BYTES];
+
+    private int lastScale;
 
     /** What all other strings have begun with. */
     private Bytes prefix = Bytes.EMPTY;
@@ -86,16 +92,36 @@ final class ValuePacker {
         return piece == PieceTable.NONE ? NO_PIECE : end;
     }
 
-    private int wordPiece(byte[] json, int from, int length) {
-        if (length > TextTable.MAX_TEXT_BYTES || from + length < Long.BYTES) {
-            return PieceTable.NONE;
+    /** Has a step expect more values like the one that has just got this piece. */
+    void teach(Layouts.Step step, int piece, boolean isString) {
+        step.piece = piece;
+        step.expected = isString && wordCredit > 0 ? Layouts.WORD : Layouts.PACKED;
+        if (step.expected == Layouts.PACKED && piece == plainPatternPiece) {
+            step.expected = Layouts.HEX;
+            step.pattern = patterns[0];
+        } else if (!isString && piece == decimalPieces[lastScale]) {
+            step.expected = Layouts.DECIMAL;
+            step.scale = lastScale;
         }
-        int known = words.find(json, from, length);
+    }
+
+    /** {@link PieceTable#NONE} unless the text is a word already. */
+    int knownWord(byte[] json, int from, int length) {
+        int known = canBeWord(from, length) ? words.find(json, from, length) : TextTable.ABSENT;
         if (known == TextTable.ABSENT) {
-            return noteMissedWord(json, from, length);
+            return PieceTable.NONE;
         }
         wordCredit = Math.min(FULL_CREDIT, wordCredit + 1);
         return known;
+    }
+
+    private static boolean canBeWord(int from, int length) {
+        return length <= TextTable.MAX_TEXT_BYTES && from + length >= Long.BYTES;
+    }
+
+    private int wordPiece(byte[] json, int from, int length) {
+        int known = knownWord(json, from, length);
+        return known != PieceTable.NONE || !canBeWord(from, length) ? known : noteMissedWord(json, from, length);
     }
 
     private int noteMissedWord(byte[] json, int from, int length) {
@@ -142,6 +168,7 @@ final class ValuePacker {
         if (decimalPieces[scale] == PieceTable.NONE) {
             decimalPieces[scale] = pieces.number(Piece.DECIMAL, lead, Bytes.of(new byte[] {(byte) scale}));
         }
+        lastScale = scale;
         return end(decimalPieces[scale], out, at, Encoder.putSignedAt(out, at + HEAD_BYTES, digits));
     }
 
@@ -169,6 +196,9 @@ final class ValuePacker {
         int piece = pattern == null ? PieceTable.NONE : pieces.number(Piece.HEX, lead, Bytes.of(pattern.text));
         if (pattern == null || piece == PieceTable.NONE) {
             return false;
+        }
+        if (patternCount == 0 && new String(pattern.text, ISO_8859_1).indexOf('\\') < 0) {
+            plainPatternPiece = piece;
         }
         patternPieces[patternCount] = piece;
         patterns[patternCount++] = pattern;

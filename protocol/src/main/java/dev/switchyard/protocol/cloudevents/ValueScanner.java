@@ -113,14 +113,24 @@ class ValueScanner {
 
     /** The first quote, backslash, control character or byte outside ASCII. */
     final int plainEnd(int from) {
-        byte[] text = json;
+        int length = plainBytes(json, from);
+        return length < 2 * Long.BYTES ? from + length : longPlainEnd(from + length);
+    }
+
+    private int longPlainEnd(int from) {
         int at = from;
-        long found = JsonScanner.specials(fixedAt(text, at));
-        while (found == 0 && at < limit) {
-            at += Long.BYTES;
-            found = JsonScanner.specials(fixedAt(text, at));
+        int length = 2 * Long.BYTES;
+        for (; length == 2 * Long.BYTES && at < limit; at += length) {
+            length = plainBytes(json, at);
         }
-        return at + Words.first(found);
+        return at;
+    }
+
+    /** Up to 16. Whether a name ends in the first word is a toss-up, so it does not branch on that. */
+    private static int plainBytes(byte[] text, int from) {
+        int first = Long.numberOfTrailingZeros(JsonScanner.specials(fixedAt(text, from)));
+        int second = Long.numberOfTrailingZeros(JsonScanner.specials(fixedAt(text, from + Long.BYTES)));
+        return (first + (second & -(first >>> 6))) >>> 3;
     }
 
     /** From a character in a string that is not plain, to the closing quote. */
