@@ -1,7 +1,10 @@
 package dev.switchyard.raft.store;
 
 import dev.switchyard.protocol.DamageException;
+import dev.switchyard.protocol.Decoder;
+import dev.switchyard.protocol.Encoder;
 import dev.switchyard.raft.Disk;
+import dev.switchyard.raft.message.Manifest;
 import java.io.BufferedOutputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -30,8 +33,11 @@ final class Parity {
         parity = snapshot.resolve("parity").resolve("of-" + name + ".xor");
     }
 
-    void write() throws IOException {
+    /** Returns the file's size and checksum, which it takes in the same pass. */
+    Manifest.Part write() throws IOException {
         Files.createDirectories(parity.getParent());
+        CRC32C whole = new CRC32C();
+        long size = 0;
         try (InputStream in = Files.newInputStream(file);
                 var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(parity)))) {
             byte[] stripe = new byte[(int) Math.min(STRIPE_BYTES, Files.size(file))];
@@ -43,8 +49,11 @@ final class Parity {
                     xor(stripe, at, length, sum);
                 }
                 out.write(sum);
+                whole.update(stripe, 0, bytes);
+                size += bytes;
             }
         }
+        return new Manifest.Part(file.getFileName().toString(), size, whole.getValue());
     }
 
     /** For a file that is linked to an earlier snapshot's, which has none if an earlier release made it. */
@@ -118,8 +127,13 @@ final class Parity {
         return (int) crc.getValue();
     }
 
+    /** By words, since the compiler cannot tell that the arrays differ, and so would take a byte at a time. */
     private static void xor(byte[] bytes, int from, int length, byte[] into) {
-        for (int i = 0; i < length; i++) {
+        int whole = length - length % Long.BYTES;
+        for (int i = 0; i < whole; i += Long.BYTES) {
+            Encoder.putFixedAt(into, i, Decoder.fixedAt(into, i) ^ Decoder.fixedAt(bytes, from + i));
+        }
+        for (int i = whole; i < length; i++) {
             into[i] ^= bytes[from + i];
         }
     }

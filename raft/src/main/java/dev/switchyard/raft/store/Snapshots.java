@@ -321,8 +321,7 @@ public final class Snapshots {
                                 pathOf(Objects.requireNonNull(before).last().index()), linked.name()));
             } else {
                 Disk.sync(file);
-                parts.add(Manifest.Part.of(file));
-                new Parity(draft, file.getFileName().toString()).write();
+                parts.add(new Parity(draft, file.getFileName().toString()).write());
                 // After the sum is taken, so that it cannot vouch for damage.
                 check(file);
             }

@@ -2,6 +2,7 @@ package dev.switchyard.raft.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.raft.message.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,7 +57,7 @@ class ParityTest {
         byte[] bytes = new byte[size];
         random.nextBytes(bytes);
         file = Files.write(Files.createDirectory(Snapshots.filesIn(snapshot)).resolve("f"), bytes);
-        new Parity(snapshot, "f").write();
+        assertThat(new Parity(snapshot, "f").write()).isEqualTo(Manifest.Part.of(file));
         return bytes;
     }
 
