@@ -34,6 +34,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -58,6 +59,7 @@ public final class RatisHost implements ReplicaHost {
      * @param memory a folder that outlives the process but not the boot, for {@code Promises}; null if there is none
      * @param expectedReplicas how many replicas may share this process's heap, which sizes their caches
      * @param freeBytes on the folder's disk
+     * @param zerosAhead whether an open log file may end in more than a block of zeros, which release 0.6 takes for damage
      * @param fatal told when a machine throws or a log cannot be written, unless for lack of room; it should stop the process
      */
     public record Config(
@@ -66,9 +68,11 @@ public final class RatisHost implements ReplicaHost {
             @Nullable Path memory,
             int expectedReplicas,
             LongSupplier freeBytes,
+            BooleanSupplier zerosAhead,
             Consumer<Throwable> fatal) {
-        public Config(String node, Path folder, @Nullable Path memory, int expectedReplicas) {
-            this(node, folder, memory, expectedReplicas, folder.toFile()::getUsableSpace, failure -> {
+        public Config(
+                String node, Path folder, @Nullable Path memory, int expectedReplicas, BooleanSupplier zerosAhead) {
+            this(node, folder, memory, expectedReplicas, folder.toFile()::getUsableSpace, zerosAhead, failure -> {
                 LOG.error("Stopping, since a replica cannot go on", failure);
                 Runtime.getRuntime().halt(70);
             });

@@ -2,6 +2,7 @@ package dev.switchyard.raft.store;
 
 import com.sun.nio.file.ExtendedOpenOption;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
@@ -16,6 +17,18 @@ final class DirectFiles {
     static final int BLOCK_BYTES = 4096;
 
     private DirectFiles() {}
+
+    /** At least that many bytes, all zero. */
+    static ByteBuffer aligned(int bytes) {
+        return ByteBuffer.allocateDirect(bytes + 2 * BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
+    }
+
+    /** @param blocks from the buffer's start */
+    static void write(FileChannel file, long position, ByteBuffer blocks) throws IOException {
+        while (blocks.hasRemaining()) {
+            file.write(blocks, position + blocks.position());
+        }
+    }
 
     static FileChannel open(Path path, OpenOption mode) throws IOException {
         try {

@@ -5,6 +5,7 @@ import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.message.Position;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,6 +86,21 @@ public record LogFile(Path path, long first, long last) {
 
     /** The part before the first damage, which ends before index {@code next}. */
     public record Intact(long next, long bytes) {}
+
+    /** Where the last byte ends that is not known to be zero, or {@code from} if that is later. */
+    long endWithoutZeros(long from) throws IOException {
+        try (InputStream in = Files.newInputStream(path)) {
+            byte[] rest = in.skip(from) == from ? in.readAllBytes() : new byte[0];
+            int length = rest.length;
+            while (length > 0 && rest[length - 1] == 0) {
+                length--;
+            }
+            return from + length;
+        } catch (IOException e) {
+            DamageException.require(e);
+            return Math.max(from, Files.size(path));
+        }
+    }
 
     boolean hasSoundEntryAfter(Intact part) throws IOException {
         try (SegmentReader reader = new SegmentReader(path)) {

@@ -68,12 +68,13 @@ public record LogFolder(Path path) {
         return continues ? index : new LogIndex();
     }
 
-    /** An open file ends in up to a block of padding. */
+    /** An open file ends in zeros, and a kill may leave a part of an entry before them. */
     private static boolean mayHoldMore(LogFile segment, LogFile.Intact kept) throws IOException {
-        return segment.last() == LogFile.OPEN
-                ? Files.size(segment.path()) - kept.bytes() > DirectFiles.BLOCK_BYTES
-                        || segment.hasSoundEntryAfter(kept)
-                : kept.next() <= segment.last();
+        if (segment.last() != LogFile.OPEN) {
+            return kept.next() <= segment.last();
+        }
+        long moreBytes = segment.endWithoutZeros(kept.bytes()) - kept.bytes();
+        return moreBytes > DirectFiles.BLOCK_BYTES || (moreBytes > 0 && segment.hasSoundEntryAfter(kept));
     }
 
     /** Sets the file aside, and leaves a copy of its intact part in its place. */

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 
@@ -39,6 +40,12 @@ public final class LogWriter implements AutoCloseable {
         thread = new Thread(this::run, name);
         thread.setDaemon(true);
         thread.start();
+    }
+
+    /** See {@link ZerosAhead}. Call it before the first entry. */
+    public LogWriter withZerosAheadWhile(BooleanSupplier allowed) {
+        segments.useZerosAheadWhile(allowed);
+        return this;
     }
 
     public boolean isCurrentThread() {

@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.CodedOutputStream;
@@ -28,7 +29,7 @@ final class SegmentWriter implements AutoCloseable {
     private final CRC32C crc = new CRC32C();
 
     /** The file from {@link #bufferStart}, which is the start of a block, to its end. */
-    private ByteBuffer buffer = aligned(FIRST_BUFFER_BYTES);
+    private ByteBuffer buffer = DirectFiles.aligned(FIRST_BUFFER_BYTES);
 
     private long bufferStart;
     private @Nullable FileChannel file;
@@ -36,10 +37,16 @@ final class SegmentWriter implements AutoCloseable {
     private long next;
     private long term;
     private boolean unsynced;
+    private ZerosAhead zeros = new ZerosAhead(() -> false);
 
     SegmentWriter(Path folder, long fullBytes) {
         this.folder = folder;
         this.fullBytes = fullBytes;
+    }
+
+    /** Call it before the first entry. */
+    void useZerosAheadWhile(BooleanSupplier allowed) {
+        zeros = new ZerosAhead(allowed);
     }
 
     /** The entry is durable only after {@link #sync}. A file holds entries of one term. */
@@ -65,6 +72,7 @@ final class SegmentWriter implements AutoCloseable {
     void sync() throws IOException {
         if (file != null && unsynced) {
             write(file);
+            zeros.fill(file, length());
             Disk.sync(file, false);
             unsynced = false;
         }
@@ -109,6 +117,7 @@ final class SegmentWriter implements AutoCloseable {
         first = index;
         next = index;
         bufferStart = 0;
+        zeros.beginFile();
         buffer.clear().put(SegmentReader.header());
     }
 
@@ -118,7 +127,7 @@ final class SegmentWriter implements AutoCloseable {
         }
         if (buffer.remaining() < bytes) {
             int needed = buffer.position() + bytes;
-            buffer = aligned(needed + needed / 4).put(buffer.flip());
+            buffer = DirectFiles.aligned(needed + needed / 4).put(buffer.flip());
         }
     }
 
@@ -129,15 +138,9 @@ final class SegmentWriter implements AutoCloseable {
         ByteBuffer blocks = buffer.duplicate()
                 .put(ZEROS, 0, Math.floorMod(-end, BLOCK_BYTES))
                 .flip();
-        while (blocks.hasRemaining()) {
-            to.write(blocks, bufferStart + blocks.position());
-        }
+        DirectFiles.write(to, bufferStart, blocks);
         buffer.limit(end).position(whole).compact();
         bufferStart += whole;
-    }
-
-    private static ByteBuffer aligned(int bytes) {
-        return ByteBuffer.allocateDirect(bytes + 2 * BLOCK_BYTES).alignedSlice(BLOCK_BYTES);
     }
 
     /** It changes nothing in the file, since after a failure only the file knows where its entries end. */

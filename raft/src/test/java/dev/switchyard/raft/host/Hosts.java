@@ -120,6 +120,7 @@ final class Hosts implements AutoCloseable {
                 remembers ? Files.createDirectories(memory(name)) : null,
                 1_000_000,
                 () -> freeBytes.getOrDefault(name, Long.MAX_VALUE),
+                () -> true,
                 fatal::add);
         UnaryOperator<String> addresses =
                 peer -> addressOf(name, peer.equals(node) ? name : machineOfNode.getOrDefault(peer, peer));

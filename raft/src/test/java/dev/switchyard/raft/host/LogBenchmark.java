@@ -32,7 +32,7 @@ public final class LogBenchmark {
     private void run(Path folder, LogLoad load) throws IOException {
         long startNs = System.nanoTime();
         for (String node : Hosts.ABC) {
-            start(new RatisHost.Config(node, folder.resolve(node), null, 3 * load.groups()));
+            start(new RatisHost.Config(node, folder.resolve(node), null, 3 * load.groups(), () -> true));
         }
         hosts.parallelStream()
                 .forEach(host -> IntStream.range(0, load.groups())

@@ -31,7 +31,8 @@ class LogWriterTest {
     private final ReadOffsets offsets = new ReadOffsets();
 
     private LogWriter writer() {
-        return new LogWriter("test-log", new LogFolder(path), 300_000, new WriteWatch(), failures::add);
+        return new LogWriter("test-log", new LogFolder(path), 300_000, new WriteWatch(), failures::add)
+                .withZerosAheadWhile(() -> true);
     }
 
     private CompletableFuture<Void> append(LogWriter writer, long term, int bytes) {
