@@ -29,8 +29,10 @@ final class RoundBeat {
     RoundBeat(int cores, long leastLingerMs) {
         if (cores < 4 || leastLingerMs >= SLOW_MS) {
             leastMs = SLOW_MS;
+        } else if (cores < 6 || leastLingerMs > Tempo.QUICK_MS) {
+            leastMs = Math.max(Tempo.USUAL_MS, leastLingerMs);
         } else {
-            leastMs = cores < 6 || leastLingerMs > Tempo.QUICK_MS ? Tempo.USUAL_MS : Tempo.QUICK_MS;
+            leastMs = Tempo.QUICK_MS;
         }
     }
 

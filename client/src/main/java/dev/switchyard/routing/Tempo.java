@@ -13,6 +13,9 @@ public final class Tempo {
     /**
      * The quick beat is off by default. At a million events a second it takes the ack p99 from about 25 ms to 21, which still
      * misses 20, for a ninth more CPU. Set this to 6 where acks matter more than cores. See {@code journal/two-beats.md}.
+     *
+     * <p>A slower beat is off too, since every ack waits for it. Set this to 16 where cores matter more, and acks have 6 ms to
+     * spare: three logs then write a third fewer entries. See {@code journal/one-loop-for-an-entry.md}.
      */
     public static final long LEAST_MS = Long.getLong("switchyard.leastLingerMs", USUAL_MS);
 

@@ -46,6 +46,11 @@ class RoundBeatTest {
     }
 
     @Test
+    void aLingerBetweenTheUsualBeatAndTheSlowOneIsTheBeat() {
+        assertThat(periodsAt(new RoundBeat(8, 16), 10, 300)).containsExactly(16L, 16L);
+    }
+
+    @Test
     void aLoneSenderNeverWaits() {
         for (int round = 0; round < 20; round++) {
             assertThat(round(true, 1)).containsExactly(true);

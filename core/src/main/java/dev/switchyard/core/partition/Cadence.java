@@ -8,8 +8,11 @@ package dev.switchyard.core.partition;
  *     file system's commits, and a request that spans them waits for one beat and not for the latest of several.
  */
 public record Cadence(long periodMs, long phaseMs) {
-    /** Up to this period, which is a little over the routers' usual one, a leader can follow their rounds. */
+    /** A little over the routers' usual period. */
     public static final long ROUND_MS = 12;
+
+    /** From this period on, routers keep a beat of their own, which leads the leaders'. */
+    private static final long OWN_BEAT_MS = 25;
 
     public static Cadence of(long periodMs) {
         return new Cadence(periodMs, 0);
@@ -17,7 +20,7 @@ public record Cadence(long periodMs, long phaseMs) {
 
     /** Whether there may be an entry for each round. The phase is then that of the routers. */
     boolean followsRounds() {
-        return periodMs > 0 && periodMs <= ROUND_MS;
+        return periodMs > 0 && periodMs < OWN_BEAT_MS;
     }
 
     /** The first beat that is at least half a period later. */

@@ -57,7 +57,7 @@ final class RoundWatch {
     }
 
     long dueMs(long periodMs) {
-        long silentMs = arrivedMs + periodMs * SILENCE_PERCENT / 100;
+        long silentMs = arrivedMs + Math.min(periodMs, Cadence.ROUND_MS) * SILENCE_PERCENT / 100;
         long wholeMs = isShort() ? Math.min(silentMs, gatheringSinceMs + periodMs / 2) : Long.MIN_VALUE;
         return Math.max(wholeMs, spentUntilMs - SPARE_ENTRIES * periodMs);
     }

@@ -22,6 +22,17 @@ class BatchTimerTest {
     }
 
     @Test
+    void aRoundLeavesOnceItIsWholeOnAnyBeatThatRoutersShare() {
+        Cadence slower = new Cadence(16, 7);
+        for (long beatMs = 0; beatMs < 160; beatMs += 16) {
+            timer.arrived(beatMs, false);
+            assertThat(timer.dueMs(slower)).isLessThanOrEqualTo(beatMs);
+            timer.waited(slower, beatMs);
+            timer.appended(beatMs);
+        }
+    }
+
+    @Test
     void anEventAfterAQuietSpellLeavesAtOnce() {
         timer.appended(100);
         timer.arrived(300, false);
