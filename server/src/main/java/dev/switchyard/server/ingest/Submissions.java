@@ -7,6 +7,7 @@ import dev.switchyard.routing.Answers;
 import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.routing.PartitionIngress;
 import dev.switchyard.routing.Run;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcHandler;
 import java.security.SecureRandom;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -99,11 +101,19 @@ final class Submissions {
 
     private CompletableFuture<Bytes> answer(List<CompletableFuture<Verdicts>> runs) {
         CompletableFuture<?>[] each = runs.toArray(CompletableFuture<?>[]::new);
-        return CompletableFuture.allOf(each)
-                .completeOnTimeout(null, HOLD_MS, TimeUnit.MILLISECONDS)
-                .thenCompose(held ->
-                        CompletableFuture.anyOf(each).completeOnTimeout(null, EMPTY_HOLD_MS, TimeUnit.MILLISECONDS))
+        long heldUntilMs = Loops.nowMs() + HOLD_MS;
+        return atMost(HOLD_MS + EMPTY_HOLD_MS, CompletableFuture.anyOf(each))
+                .thenCompose(first -> atMost(heldUntilMs - Loops.nowMs(), CompletableFuture.allOf(each)))
                 .thenApply(unused -> whatIsReady(runs).encode());
+    }
+
+    /** The loop mostly has an earlier timer, so that this one does not wake it, as it would the JDK's for each request. */
+    private CompletableFuture<?> atMost(long waitMs, CompletableFuture<?> awaited) {
+        if (!awaited.isDone()) {
+            Future<?> timer = loop.schedule(() -> awaited.complete(null), waitMs, TimeUnit.MILLISECONDS);
+            var unused = awaited.whenComplete((done, failure) -> timer.cancel(false));
+        }
+        return awaited;
     }
 
     private Answers whatIsReady(List<CompletableFuture<Verdicts>> runs) {
