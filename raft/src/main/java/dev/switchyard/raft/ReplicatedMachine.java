@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,6 +101,14 @@ public interface ReplicatedMachine {
     /** @param hint what was appended with the entry, or empty; the result must be the same without it */
     default void apply(long index, Bytes entry, Bytes hint) {
         apply(index, entry);
+    }
+
+    /**
+     * The one thread on which the machine appends, if it has one. While it leads, {@link #apply} is then mostly called
+     * there, which spares each entry two hand-offs. That thread may wait for the disk, but not for another call of this machine.
+     */
+    default @Nullable Executor loop() {
+        return null;
     }
 
     /** True once this replica leads and can append; false when that ends. It may still believe so when deposed. */

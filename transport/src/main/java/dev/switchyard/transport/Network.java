@@ -35,7 +35,7 @@ public final class Network implements AutoCloseable {
     }
 
     /** This thread's loop, if it is one of those. */
-    static @Nullable EventLoop connectingLoop() {
+    public static @Nullable EventLoop connectingLoop() {
         return CONNECTING_LOOP.get();
     }
 

@@ -43,6 +43,7 @@ final class Appender extends LogAppenderBase {
     private final AtomicReference<Timestamp> ratisAnswerTime;
 
     private final long term;
+    private final Committer committer;
     private final Pipeline pipeline = new Pipeline();
     private volatile boolean running;
 
@@ -64,6 +65,7 @@ final class Appender extends LogAppenderBase {
         host = engine.replica().host();
         followerId = ReplicaId.of(follower.getId());
         term = division.getInfo().getCurrentTerm();
+        committer = new Committer(engine, leader, follower);
     }
 
     @Override
@@ -115,7 +117,11 @@ final class Appender extends LogAppenderBase {
 
     /** Whether a new entry could be committed only with a follower whose disk is low. */
     static boolean lackRoom(Engine leader) {
-        if (leader.appenders().stream().noneMatch(each -> each.diskLow)) {
+        boolean anyLow = false;
+        for (Appender each : leader.appenders()) {
+            anyLow |= each.diskLow;
+        }
+        if (!anyLow) {
             return false;
         }
         List<ReplicaId> members = leader.members();
@@ -157,9 +163,10 @@ final class Appender extends LogAppenderBase {
         if (System.nanoTime() - lastSentNs > QUIET_NS || lateTicks > 2) {
             triggerHeartbeat();
         }
-        if (getLeaderState().isFollowerBootstrapping(follower)) {
-            // Makes the leader review the newcomer. By itself it gives up on a dead one only when the group is idle.
-            getLeaderState().onFollowerSuccessAppendEntries(follower);
+        // Makes the leader review a newcomer. By itself it gives up on a dead one only when the group is idle.
+        // And if the machine's loop is stuck, entries still commit, so that the replica is seen to be behind.
+        if (getLeaderState().isFollowerBootstrapping(follower) || mayCommitMore()) {
+            committer.leaveToRatis();
         }
     }
 
@@ -344,9 +351,8 @@ final class Appender extends LogAppenderBase {
         probing = false;
         follower.setNextIndex(first + count);
         // A heartbeat shows that the logs match, but not how much the follower has synced.
-        if (follower.updateMatchIndex(count > 0 ? first + count - 1 : Math.min(first - 1, followerCommit))
-                && isNews()) {
-            getLeaderState().onFollowerSuccessAppendEntries(follower);
+        if (follower.updateMatchIndex(count > 0 ? first + count - 1 : Math.min(first - 1, followerCommit))) {
+            tellOfMatch();
         }
         notifyLogAppender();
         wakeTrailing();
@@ -355,7 +361,7 @@ final class Appender extends LogAppenderBase {
     /** The leader has synced more of its own log. */
     void onOwnSync() {
         if (running && mayCommitMore()) {
-            getLeaderState().onFollowerSuccessAppendEntries(follower);
+            tellOfMatch();
         }
     }
 
@@ -369,9 +375,13 @@ final class Appender extends LogAppenderBase {
         return copies >= 2 && follower.getMatchIndex() > committed;
     }
 
-    /** Whether the match index is worth waking Ratis's leader thread for. */
-    private boolean isNews() {
-        return mayCommitMore() || getLeaderState().isFollowerBootstrapping(follower) || engine.isHandingOver();
+    /** It wakes no thread unless the match index is news. */
+    private void tellOfMatch() {
+        if (getLeaderState().isFollowerBootstrapping(follower) || engine.isHandingOver()) {
+            committer.leaveToRatis();
+        } else if (mayCommitMore()) {
+            committer.commitSoon();
+        }
     }
 
     private void onMismatch(long first, AppendReply reply) {

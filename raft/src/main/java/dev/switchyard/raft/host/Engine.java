@@ -57,6 +57,7 @@ final class Engine implements AutoCloseable {
 
     private final RatisReplica replica;
     private final Snapshots snapshots;
+    private final MachineDriver driver;
     private final StoredLog stored;
     private final ArchiveKeeper archiveKeeper;
     private final RatisMachine machine;
@@ -68,11 +69,12 @@ final class Engine implements AutoCloseable {
     private final RaftServer server;
     private final RaftServer.Division division;
     private final RatisLog log;
-    private final ApplierSignal applier = new ApplierSignal(this::appliesAtLeisure);
+    private final ApplierSignal applier = new ApplierSignal(this::appliesAtLeisure, this::hasUnapplied);
     private final Strays strays = new Strays(this);
     private final AtomicInteger handovers = new AtomicInteger();
     private final AtomicBoolean condemned = new AtomicBoolean();
     private volatile boolean laggards;
+    private volatile @Nullable Appender quickestToConfirm;
     private volatile @Nullable Members members;
 
     /** No file of the log has an entry. */
@@ -99,6 +101,7 @@ final class Engine implements AutoCloseable {
             throws IOException {
         this.replica = replica;
         this.snapshots = snapshots;
+        this.driver = driver;
         stored = StoredLog.open(folder, snapshots, driver);
         archiveKeeper = new ArchiveKeeper(this, stored.archive());
         machine = new RatisMachine(replica, driver, snapshots, stored);
@@ -142,6 +145,14 @@ final class Engine implements AutoCloseable {
                 && info.getLifeCycleState() == LifeCycle.State.RUNNING;
     }
 
+    private boolean hasUnapplied() {
+        return division.getInfo().getLastAppliedIndex() < log.getLastCommittedIndex();
+    }
+
+    MachineDriver driver() {
+        return driver;
+    }
+
     ApplierSignal applier() {
         return applier;
     }
@@ -161,6 +172,16 @@ final class Engine implements AutoCloseable {
 
     void setLaggards(boolean any) {
         laggards = any;
+    }
+
+    /** See {@link QuorumCheck}. */
+    @Nullable
+    Appender quickestToConfirm() {
+        return quickestToConfirm;
+    }
+
+    void setQuickestToConfirm(Appender appender) {
+        quickestToConfirm = appender;
     }
 
     RatisLog log() {

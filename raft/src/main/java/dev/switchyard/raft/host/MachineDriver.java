@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -138,6 +139,24 @@ final class MachineDriver implements StoredLog.Resumer, Snapshots.OwnChecks {
                 replica.failRun("The state machine of " + replica.group() + " failed", e);
             }
         });
+    }
+
+    /** See {@link ReplicatedMachine#loop}. */
+    @Nullable
+    Executor loop() {
+        ReplicatedMachine existing = machine;
+        return existing == null ? null : existing.loop();
+    }
+
+    /** For the machine's loop, which must not wait here, since the call in progress may be waiting for it. */
+    void ifFree(Runnable calling) {
+        if (calls.tryLock()) {
+            try {
+                calling.run();
+            } finally {
+                calls.unlock();
+            }
+        }
     }
 
     /** Blocks for a moment. The transfer begins once the machine has drained, or has had its time to. */

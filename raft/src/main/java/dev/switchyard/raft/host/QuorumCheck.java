@@ -1,13 +1,19 @@
 package dev.switchyard.raft.host;
 
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.transport.Network;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftConfiguration;
@@ -17,6 +23,8 @@ import org.apache.ratis.server.RaftConfiguration;
  * it has confirmed before, so a leader that is cut off goes on answering.
  */
 final class QuorumCheck {
+    private static final long FIRST_ALONE_MS = 2;
+
     private final Engine engine;
     private final long term;
     private final RaftConfiguration configuration;
@@ -65,16 +73,44 @@ final class QuorumCheck {
         }
     }
 
+    /**
+     * With the leader, one follower is a majority. So the one that was quicker last time is asked first, and the others once it
+     * is late. That takes a timer, which only an event loop has without waking a thread.
+     */
     private void ask() {
-        List<CompletableFuture<Void>> answers = engine.appenders().stream()
-                .map(appender -> appender.isFollowedIn(term).thenAccept(followed -> {
-                    if (followed) {
-                        count(appender.getFollowerId());
-                    }
-                }))
-                .toList();
-        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
-                .whenComplete((done, failure) -> majority.completeExceptionally(notLeader()));
+        List<Appender> others = new ArrayList<>(engine.appenders());
+        Appender first = engine.quickestToConfirm();
+        ScheduledExecutorService loop = Network.connectingLoop();
+        if (loop == null || first == null || !others.remove(first)) {
+            failAfter(others.stream().map(this::ask));
+            return;
+        }
+        CompletableFuture<Void> late = new CompletableFuture<>();
+        Future<?> timer = loop.schedule(() -> late.complete(null), FIRST_ALONE_MS, TimeUnit.MILLISECONDS);
+        CompletableFuture<Void> answer = ask(first);
+        answer.runAfterEither(late, () -> {
+            timer.cancel(false);
+            if (!majority.isDone()) {
+                failAfter(Stream.concat(Stream.of(answer), others.stream().map(this::ask)));
+            }
+        });
+    }
+
+    private CompletableFuture<Void> ask(Appender appender) {
+        return appender.isFollowedIn(term).thenAccept(followed -> {
+            if (followed && !majority.isDone()) {
+                engine.setQuickestToConfirm(appender);
+                count(appender.getFollowerId());
+            }
+        });
+    }
+
+    private void failAfter(Stream<CompletableFuture<Void>> answers) {
+        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new)).whenComplete((done, failure) -> {
+            if (!majority.isDone()) {
+                majority.completeExceptionally(notLeader());
+            }
+        });
     }
 
     /** While members change, it takes a majority of the old and of the new. */
@@ -87,12 +123,11 @@ final class QuorumCheck {
     }
 
     private boolean isMajorityOf(Collection<RaftPeer> members) {
-        return 2
-                        * members.stream()
-                                .map(RaftPeer::getId)
-                                .filter(agreed::contains)
-                                .count()
-                > members.size();
+        int count = 0;
+        for (RaftPeer member : members) {
+            count += agreed.contains(member.getId()) ? 1 : 0;
+        }
+        return 2 * count > members.size();
     }
 
     /** A replica counts as leading only once it has applied all entries of earlier terms. */

@@ -1,5 +1,6 @@
 package dev.switchyard.raft.host;
 
+import dev.switchyard.raft.internals.ApplierSignal;
 import dev.switchyard.raft.message.Position;
 import dev.switchyard.raft.store.EntryCache;
 import dev.switchyard.raft.store.LogFile;
@@ -66,14 +67,15 @@ final class RatisLog extends RaftLogBase {
                 RatisSettings.heapBytesForOneLog(replica.host().config().expectedReplicas());
         cache = new EntryCache(heapBytes);
         writer = new LogWriter(
-                "raft-log-" + replica.group(),
-                folder,
-                Math.min(LogFile.MAX_SEGMENT_BYTES, heapBytes / 2),
-                replica.writes(),
-                failure -> {
-                    writeFailure = failure;
-                    replica.failRun("The log of " + replica.group() + " cannot be written", failure);
-                });
+                        "raft-log-" + replica.group(),
+                        folder,
+                        Math.min(LogFile.MAX_SEGMENT_BYTES, heapBytes / 2),
+                        replica.writes(),
+                        failure -> {
+                            writeFailure = failure;
+                            replica.failRun("The log of " + replica.group() + " cannot be written", failure);
+                        })
+                .withZerosAheadWhile(replica.host().config().zerosAhead());
         commitIndex = getSnapshotIndex();
         Position last = index.last();
         syncedIndex = last == null ? getSnapshotIndex() : last.index();
@@ -249,10 +251,14 @@ final class RatisLog extends RaftLogBase {
         }
     }
 
-    /** Only the applier asks. */
+    /** Only the applier asks. One that stands in for it is stopped by null, where it would have to read the disk. */
     @Override
-    public LogEntryProto get(long entry) {
-        return engine.machine().entryToApply(engine, entry);
+    public @Nullable LogEntryProto get(long entry) {
+        ApplierSignal applier = engine.applier();
+        if (!applier.isStandingIn()) {
+            return engine.machine().entryToApply(engine, entry);
+        }
+        return entry <= applier.standInThrough() ? engine.machine().cachedEntryToApply(this, entry) : null;
     }
 
     @Override
@@ -266,6 +272,15 @@ final class RatisLog extends RaftLogBase {
         synchronized (lock) {
             Position last = index.last();
             return last == null ? null : last.toTermIndex();
+        }
+    }
+
+    /** Ratis would make a {@link TermIndex} for this, and it interns those. */
+    @Override
+    public long getNextIndex() {
+        synchronized (lock) {
+            Position last = index.last();
+            return (last == null ? commitIndex : last.index()) + 1;
         }
     }
 

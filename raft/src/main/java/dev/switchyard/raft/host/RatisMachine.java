@@ -104,6 +104,15 @@ final class RatisMachine extends BaseStateMachine {
         return stopping ? LogProtoUtils.toLogEntryProto(0, 0, index) : readAhead.remove();
     }
 
+    /** As {@link #entryToApply}, but null unless that is in memory. */
+    @Nullable
+    LogEntryProto cachedEntryToApply(RatisLog log, long index) {
+        if (readAhead.isEmpty() && !stopping) {
+            readAhead.addAll(log.cached(index, index, READ_AHEAD_BYTES));
+        }
+        return stopping ? null : readAhead.poll();
+    }
+
     /** Ratis applies all that is committed before it closes, which nobody needs. */
     void stopApplying() {
         stopping = true;

@@ -2,10 +2,12 @@ package dev.switchyard.raft.internals;
 
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.AbstractExecutorService;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -16,9 +18,9 @@ import org.apache.ratis.proto.RaftProtos.RaftPeerRole;
 import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.leader.FollowerInfo;
+import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.raftlog.LogProtoUtils;
 import org.apache.ratis.server.raftlog.RaftLog;
-import org.apache.ratis.util.AwaitForSignal;
 import org.apache.ratis.util.JvmPauseMonitor;
 import org.apache.ratis.util.LifeCycle;
 import org.apache.ratis.util.MemoizedSupplier;
@@ -53,12 +55,14 @@ public final class RatisInternals {
      * @param inline whether the calling thread should finish an append itself, and spare the server's own a wake-up
      */
     public static void saveWakeUps(
-            RaftServer server, RaftServer.Division division, AwaitForSignal applier, BooleanSupplier inline) {
+            RaftServer server, RaftServer.Division division, ApplierSignal applier, BooleanSupplier inline) {
         try {
             // It only makes a leader step down after a pause, which ReplicaTicker does too.
             ((JvmPauseMonitor) read(server, "pauseMonitor")).stop();
             Object updater = ((Supplier<?>) read(read(division, "state"), "stateMachineUpdater")).get();
             field(updater, "awaitForSignal").set(updater, applier);
+            Method apply = method(updater, "applyLog", CompletableFuture.class);
+            applier.applyWith(() -> call(apply, updater, CompletableFuture.completedFuture(null)));
             Field pool = field(division, "serverExecutor");
             pool.set(division, new Shortcut((ExecutorService) pool.get(division), inline));
         } catch (ReflectiveOperationException e) {
@@ -90,6 +94,35 @@ public final class RatisInternals {
         try {
             return (AtomicReference<Timestamp>) read(follower, "lastRpcResponseTime");
         } catch (ReflectiveOperationException e) {
+            throw otherRelease(e);
+        }
+    }
+
+    /** What a leader's own thread runs when a follower has more entries. */
+    static Runnable commitHandler(LeaderState leader) {
+        try {
+            return (Runnable) read(read(leader, "updateCommitEvent"), "handler");
+        } catch (ReflectiveOperationException e) {
+            throw otherRelease(e);
+        }
+    }
+
+    static Method method(Object owner, String name, Class<?>... parameters) {
+        try {
+            Method method = owner.getClass().getDeclaredMethod(name, parameters);
+            method.setAccessible(true);
+            return method;
+        } catch (NoSuchMethodException e) {
+            throw otherRelease(e);
+        }
+    }
+
+    static Object call(Method method, Object owner, Object... arguments) {
+        try {
+            return method.invoke(owner, arguments);
+        } catch (InvocationTargetException e) {
+            throw new IllegalStateException("Ratis failed in " + method.getName(), e.getCause());
+        } catch (IllegalAccessException e) {
             throw otherRelease(e);
         }
     }

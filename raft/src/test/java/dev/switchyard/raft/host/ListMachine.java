@@ -8,6 +8,7 @@ import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.SnapshotDamageException;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.Salvageable;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,16 +21,24 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps every entry's text, and the calls that it got. */
 final class ListMachine implements Salvageable {
     static final String FILE = "entries";
+    static final String LOOP = "machine-loop";
     private static final int BULK_BYTES = 2_500_000;
 
     final Replica replica;
     private final Hindrances hindrances;
     private final NavigableMap<Long, String> entries = new TreeMap<>();
+    private final ExecutorService loop = new ThreadPoolExecutor(
+            0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory(LOOP, true));
     private final Set<Long> bookmarks = new HashSet<>();
     private List<String> restored = List.of();
     final List<Bytes> hints = new CopyOnWriteArrayList<>();
@@ -170,6 +179,11 @@ final class ListMachine implements Salvageable {
         }
         entries.put(index, textOf(entry));
         applied++;
+    }
+
+    @Override
+    public Executor loop() {
+        return loop;
     }
 
     @Override

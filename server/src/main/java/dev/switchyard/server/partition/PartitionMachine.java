@@ -233,6 +233,11 @@ final class PartitionMachine implements ReplicatedMachine {
     }
 
     @Override
+    public Loop loop() {
+        return loop;
+    }
+
+    @Override
     public void apply(long index, Bytes entry) {
         apply(index, entry, Bytes.EMPTY);
     }

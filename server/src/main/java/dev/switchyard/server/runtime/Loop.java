@@ -66,9 +66,14 @@ public final class Loop implements Executor, AutoCloseable {
         return executor.scheduleWithFixedDelay(guarded(task), 0, delayMs, TimeUnit.MILLISECONDS);
     }
 
-    /** As {@link #await}, but if the loop is idle the caller takes its turn, which saves waking two threads. */
+    /**
+     * As {@link #await}, but if the loop is idle the caller takes its turn, which saves waking two threads. Called from one of
+     * the loop's own tasks, it is a part of that task.
+     */
     public void awaitOnEitherThread(Runnable task) {
-        if (!runIfIdle(task)) {
+        if (turn.isHeldByCurrentThread()) {
+            guarded(task).run();
+        } else if (!runIfIdle(task)) {
             await(task::run);
         }
     }
