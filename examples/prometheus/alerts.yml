@@ -78,6 +78,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer."
           action: "Start it, or replace it. Restart no other node meanwhile."
+      - alert: SwitchyardNodeSlow
+        expr: max by (job, node) (switchyard_node_slow) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} keeps others waiting or is hard to reach, so its leaders go elsewhere."
+          action: "switchyard status says more. Check the machine's CPU, disk and link, or drain it and replace it."
       - alert: SwitchyardCutOff
         expr: switchyard_control_reachable == 0 or switchyard_ledger_reachable == 0
         for: 1m

@@ -27,12 +27,14 @@ import dev.switchyard.server.audit.Audits;
 import dev.switchyard.server.audit.BackfillMender;
 import dev.switchyard.server.audit.BacklogRoute;
 import dev.switchyard.server.audit.RestateRoute;
+import dev.switchyard.server.control.Complainant;
 import dev.switchyard.server.control.ControlPlane;
 import dev.switchyard.server.control.DeclaredDoubt;
 import dev.switchyard.server.control.Vitals;
 import dev.switchyard.server.http.HttpLimits;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.http.SenderLoops;
+import dev.switchyard.server.ingest.ClientReach;
 import dev.switchyard.server.ingest.Forwarder;
 import dev.switchyard.server.ingest.Ingest;
 import dev.switchyard.server.ingest.LeaderCaller;
@@ -67,6 +69,7 @@ import dev.switchyard.server.runtime.LastingFailures;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.server.runtime.NativeLibraries;
+import dev.switchyard.server.runtime.OwnCpu;
 import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.server.runtime.StrainGauge;
 import dev.switchyard.server.worker.Workers;
@@ -148,7 +151,8 @@ public final class Node implements AutoCloseable {
         RpcClient toLeaders = dialling.apply(senders.first());
         Detours detours =
                 new Detours(dialling.apply(peerNetwork.loops()), config.self().peerAddress());
-        Rpc rpc = detours.around(toPeers);
+        Complainant complainant = new Complainant(config.self().name());
+        Rpc rpc = complainant.timing(detours.around(toPeers));
         RpcServer peerPort = keep(new RpcServer(
                 peerNetwork.loops(), matches(secret), MAX_PEER_REQUEST_BYTES, tls == null ? null : tls.mutualServer()));
         LeaderCaller caller = keep(new LeaderCaller(rpc, config));
@@ -183,6 +187,15 @@ public final class Node implements AutoCloseable {
         detours.start(peerNetwork.loops().next(), hasDetours);
         Forwarder forwarder = new Forwarder(control::members, hasDetours);
         forwarder.servePeers(peerPort, toPeers);
+        ClientReach clientReach = new ClientReach();
+        OwnCpu ownCpu = new OwnCpu();
+        keep(new Loop("complaints")).every(1000, () -> {
+            if (hasDetours.getAsBoolean()) {
+                var now = new Complainant.Circumstances(
+                        detours.taken().keySet(), clientReach.mostDetour(), ownCpu.look());
+                complainant.complain(now, control::members, caller);
+            }
+        });
         CommitSender sender = keep(new CommitSender(ledger, failures));
         Partitions partitions = keep(new Partitions(
                 config.data().resolve("identities"),
@@ -261,7 +274,7 @@ public final class Node implements AutoCloseable {
         Ingest ingest = keep(new Ingest(
                 config,
                 senders.first(),
-                detours.around(toLeaders),
+                complainant.timing(detours.around(toLeaders)),
                 caller.leaders(),
                 control,
                 statuses,
@@ -274,7 +287,7 @@ public final class Node implements AutoCloseable {
         RpcServer clientPort = keep(new RpcServer(
                 clientNetwork.loops(), ingest::admits, Ingest.MAX_REQUEST_BYTES, tls == null ? null : tls.server()));
         clientPort.requireVersion(control::knownVersion);
-        ingest.serve(clientPort, peerPort);
+        ingest.serve(clientReach.counting(clientPort), peerPort);
         ingest.giveUpSoonWhen(host::isCutOff);
         watcher.every(250, new DeclaredDoubt(config, control, ledger, wall)::recordSoon);
         host.onLeaderChange(ingest::leaderChanged);
@@ -291,7 +304,7 @@ public final class Node implements AutoCloseable {
         host.caughtUp().completeOnTimeout(null, MOST_CLOSED_S, TimeUnit.SECONDS).join();
         ConnectionLimit connections = Descriptors.forClients(expectedReplicas(config.charter()));
         clientPort.listen(config.bindHost(), port + 1, connections);
-        forwarder.serveClients(clientPort, peerPort, toLeaders);
+        forwarder.serveClients(clientPort, peerPort, toLeaders, clientReach);
         DiskRowFiles replyFiles = keep(new DiskRowFiles(config.data().resolve("replies"), null, Loop::nowMs));
         watcher.every(1000, replyFiles::sweep);
         // Release 0.5 kept its own there, and could make wrong ones just after a restore.

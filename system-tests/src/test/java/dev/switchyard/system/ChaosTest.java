@@ -10,19 +10,22 @@ import org.junit.jupiter.api.Test;
 @Tag("long")
 class ChaosTest {
     @Test
-    void workGoesOnWhileOneLinkIsCut() {
-        Cli chaos = Cli.run(
-                "chaos",
-                "--json",
-                "--nodes=3",
-                "--rate=300",
-                "--for=1s",
-                "--commands=ramps",
-                "--faults=one_way_pair_cut,client_cut");
+    void aNodeThatStuttersGivesWay() {
+        assertBorne("stutter");
+    }
 
-        JsonNode report = chaos.exits(0).json();
+    @Test
+    void workGoesOnWhileOneLinkIsCut() {
+        assertBorne("one_way_pair_cut", "client_cut");
+    }
+
+    private static void assertBorne(String... faults) {
+        String named = "--faults=" + String.join(",", faults);
+        JsonNode report = Cli.run("chaos", "--json", "--nodes=3", "--rate=300", "--for=1s", "--commands=ramps", named)
+                .exits(0)
+                .json();
         assertThat(report.get("broken")).isEmpty();
-        assertThat(report.get("faults")).hasSize(2);
+        assertThat(report.get("faults")).hasSameSizeAs(faults);
     }
 
     @Test

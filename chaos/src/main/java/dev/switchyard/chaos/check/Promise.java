@@ -32,7 +32,7 @@ public enum Promise {
     FEED,
     /** Log time never goes back, and never runs ahead of real time. */
     LOG_TIME,
-    /** While one link is cut, between two nodes or from the Java client to one, events get verdicts, windows turn final and every node answers reads. */
+    /** While one node stutters or one link is cut, between two nodes or from the Java client to one, events get verdicts, windows turn final and every node answers reads. */
     PROGRESS,
     /** Once the faults are over, every event gets a verdict, every window seals and every replica catches up. No task throws. */
     RECOVERY

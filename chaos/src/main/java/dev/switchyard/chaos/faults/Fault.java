@@ -10,6 +10,8 @@ public enum Fault {
     /** For 70 s: past every timeout, and long enough for a spare node to take its replicas. */
     LONG_FREEZE,
     FREEZE_ALL,
+    /** One node stands still for 200 ms of each second. It must give up its leaders, and status must name it. */
+    STUTTER,
     /** One node from all others, while clients still reach it. */
     CUT,
     ONE_WAY_CUT,

@@ -152,6 +152,7 @@ public final class Nemesis {
             case FREEZE -> () -> freeze(List.of(node), this::hold);
             case LONG_FREEZE -> () -> freeze(List.of(node), () -> Thread.sleep(LONG_FREEZE_MS));
             case FREEZE_ALL -> () -> freeze(machines.names(), this::hold);
+            case STUTTER -> () -> bear(node + " stuttered", meanwhile -> stutter(node, meanwhile));
             case CUT -> () -> cut(node, others, true, true, this::hold);
             case ONE_WAY_CUT ->
                 () -> {
@@ -228,6 +229,19 @@ public final class Nemesis {
         nodes.forEach(node -> machines.signal(node, "STOP"));
         meanwhile.run();
         nodes.forEach(node -> machines.signal(node, "CONT"));
+    }
+
+    private void stutter(String node, Action meanwhile) throws IOException, InterruptedException {
+        long beginUs = history.nowUs();
+        try (Stutter unused = new Stutter(machines, node)) {
+            meanwhile.run();
+            boolean gaveWay = await(status -> status.clusterVersion() < ClusterVersion.THIRD
+                    || status.nodes().stream()
+                            .anyMatch(each -> each.name().equals(node) && each.slow() && each.leaders() == 0));
+            if (!gaveWay) {
+                history.add(new Entry.Surprise(history.since(beginUs), 0, node + " stuttered, and did not give way"));
+            }
+        }
     }
 
     private void cut(String node, List<String> peers, boolean outgoing, boolean incoming, Action meanwhile)

@@ -42,7 +42,7 @@ final class MonitoringRoutes {
         Response alive = Response.json(Map.of("status", "alive"));
         return List.of(
                 Route.get("/healthz", Access.PUBLIC, request -> CompletableFuture.completedFuture(alive)),
-                Route.get("/readyz", Access.PUBLIC, request -> CompletableFuture.completedFuture(readiness())),
+                Route.get("/readyz", Access.PUBLIC, request -> CompletableFuture.completedFuture(forBalancers())),
                 Route.get("/startupz", Access.PUBLIC, request -> startup()),
                 Route.get("/metrics", Access.READ_ALL, request -> metrics()));
     }
@@ -52,6 +52,15 @@ final class MonitoringRoutes {
         if (logTimeS > lastTick.logTimeS()) {
             lastTick = new Tick(logTimeS, System.nanoTime());
         }
+    }
+
+    /** A node that stalls still serves whoever comes, but its senders would do better elsewhere. */
+    private Response forBalancers() {
+        Response ready = readiness();
+        if (node.link().isSaidToStall()) {
+            throw new Problem(503, "this node keeps stalling, so others will answer sooner; see `switchyard status`");
+        }
+        return ready;
     }
 
     private Response readiness() {

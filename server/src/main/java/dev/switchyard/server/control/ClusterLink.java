@@ -96,6 +96,11 @@ public interface ClusterLink {
         return true;
     }
 
+    /** Whether control has found that this node keeps stalling, while most others do not. */
+    default boolean isSaidToStall() {
+        return false;
+    }
+
     /** What a token allows; null if it is unknown or revoked. */
     @Nullable
     Grant authenticate(String token);

@@ -1,11 +1,13 @@
 package dev.switchyard.server.control;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.switchyard.core.Messages;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Request;
+import dev.switchyard.core.control.balance.Complaints;
 import dev.switchyard.core.control.clock.ClusterClock;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.leader.ControlLeader;
@@ -143,6 +145,14 @@ final class ControlLeaderHost {
                                 request, outcome -> reply.complete(Methods.pack(outcome)), Loops.nowMs()))));
     }
 
+    CompletableFuture<Bytes> complain(Bytes body) {
+        Complaints complaints = Messages.parse(Complaints.parser(), body);
+        return serve(reply -> {
+            leader.hear(complaints, Loops.nowMs());
+            reply.complete(Bytes.EMPTY);
+        });
+    }
+
     CompletableFuture<Bytes> revision() {
         return serve(reply -> reply.complete(Methods.pack(state.config().revision())));
     }
@@ -225,6 +235,10 @@ final class ControlLeaderHost {
                 .putJson(leader.takeErrands(poll.node()))
                 .putJson(leader.fullNodes(Loops.nowMs()))
                 .putBoolean(leader.disksAreAmple(Loops.nowMs()));
+        // Only complaints make it so, and those begin with cluster version 3.
+        if (leader.stalls(poll.node())) {
+            out.putBoolean(true);
+        }
         poll.reply().complete(out.bytes());
     }
 

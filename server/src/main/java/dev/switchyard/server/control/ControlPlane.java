@@ -330,6 +330,11 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     }
 
     @Override
+    public boolean isSaidToStall() {
+        return poller.stalls();
+    }
+
+    @Override
     public boolean isOnFullNode(GroupId group) {
         Set<String> full = poller.fullNodes();
         return !full.isEmpty() && copy.get().roster().nodesOf(group).stream().anyMatch(full::contains);
@@ -471,6 +476,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
                         .thenComposeAsync(this::declareHere, disk)
                         .thenApply(Methods::pack));
         peers.register(Methods.POLL, charter.guard(body -> term().poll(body)));
+        peers.register(Methods.COMPLAIN, body -> term().complain(body));
         peers.register(Methods.EXECUTE, body -> term().execute(body));
         peers.register(Methods.REVISION, body -> term().revision());
         peers.register(Methods.STATUS, body -> term().status());

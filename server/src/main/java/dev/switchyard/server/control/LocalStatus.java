@@ -1,5 +1,6 @@
 package dev.switchyard.server.control;
 
+import dev.switchyard.core.control.balance.Ailments;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.control.leader.Status;
@@ -39,6 +40,7 @@ final class LocalStatus {
                                 view.config(),
                                 view.roster(),
                                 census,
+                                new Ailments(),
                                 null,
                                 own.wallMs() - askedMs,
                                 null,

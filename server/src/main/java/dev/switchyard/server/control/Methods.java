@@ -25,6 +25,9 @@ final class Methods {
     static final int REVISION = 30;
     /** To any node: the caller is not at the roster's address. */
     static final int MOVED = 31;
+    /** To the leader: a node's {@code Complaints}, as Protobuf alone. */
+    static final int COMPLAIN = 35;
+
     /** To a founder: the caller's address, since one with an empty disk knows only the other founders. */
     static final int KNOCK = 38;
     /** To a founder: whether it has ever been in the cluster. */

@@ -59,6 +59,7 @@ final class Poller implements AutoCloseable {
 
     private volatile Set<String> fullNodes = Set.of();
     private volatile boolean disksAreAmple = true;
+    private volatile boolean stalls;
     private @Nullable ScheduledFuture<?> nextPulse;
     private long searchAtMs;
     private long peekAtMs;
@@ -105,6 +106,10 @@ final class Poller implements AutoCloseable {
 
     boolean disksAreAmple() {
         return disksAreAmple;
+    }
+
+    boolean stalls() {
+        return stalls;
     }
 
     /** Asks a few other nodes for their copies, and completes when each has answered or failed. */
@@ -236,6 +241,7 @@ final class Poller implements AutoCloseable {
             steward.run(List.of(in.getJson(ReplicaInstruction[].class)));
             fullNodes = Set.of(in.getJson(String[].class));
             disksAreAmple = in.hasMore() && in.getBoolean(); // Release 0.5 neither sends nor reads it.
+            stalls = in.hasMore() && in.getBoolean();
         }
     }
 

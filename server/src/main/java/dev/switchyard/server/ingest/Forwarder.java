@@ -42,7 +42,7 @@ public final class Forwarder {
      * Call it once the client port listens, so that a node which keeps clients away while it catches up gets none this way.
      * Their calls go to the peer port, since whatever keeps a client from the other may keep nodes from it too.
      */
-    public void serveClients(RpcServer clientPort, RpcServer peerPort, Rpc direct) {
+    public void serveClients(RpcServer clientPort, RpcServer peerPort, Rpc direct, ClientReach reach) {
         clientPort.register(Forwarded.PING, PONG);
         clientPort.register(Forwarded.FORWARD, request -> {
             Forwarded call = Forwarded.decode(request);
@@ -50,6 +50,9 @@ public final class Forwarder {
         });
         peerPort.register(Forwarded.DELIVER, request -> {
             Forwarded call = Forwarded.decode(request);
+            if (call.method() != Forwarded.PING) {
+                reach.delivered();
+            }
             return clientPort.callHere(call.method(), call.body());
         });
     }

@@ -111,6 +111,12 @@ final class ClusterMetrics {
         flag("caught_up", "Whether every replica is current, so that a node may restart.", status.caughtUp());
         for (Status.Node node : status.nodes()) {
             flag("node_up", "Whether control hears from a node.", node.up(), "node", node.name());
+            flag(
+                    "node_slow",
+                    "Whether a node keeps others waiting, and so is relieved of its leaders.",
+                    node.slow(),
+                    "node",
+                    node.name());
             Long offsetMs = node.clockOffsetMs();
             if (offsetMs != null) {
                 gauge(

@@ -71,11 +71,14 @@ final class FakeNode implements AutoCloseable {
     final int port;
     final SenderLoops senders = new SenderLoops(0);
 
+    volatile boolean stalls;
+
     FakeNode(HttpLimits limits) {
         answer("seenRevision", 0L);
         answers.put("onChange", call -> null);
         answers.put("clockTrouble", call -> null);
         answers.put("isInTouch", call -> true);
+        answers.put("isSaidToStall", call -> stalls);
         answers.put("timeline", call -> Timeline.EMPTY.withTick(LOG_TIME_S));
         answers.put(
                 "authenticate",

@@ -71,6 +71,16 @@ class HttpPortTest {
     }
 
     @Test
+    void aNodeThatStallsTurnsBalancersAwayAndStillTakesEvents() throws IOException {
+        node.stalls = true;
+        assertThat(client.get("/readyz").status()).isEqualTo(503);
+        assertThat(client.send(head(POST, "Content-Length: " + EVENT.length()) + EVENT)
+                        .read()
+                        .status())
+                .isEqualTo(200);
+    }
+
+    @Test
     void otherCallsAreAnsweredWhileSendersKeepTheIngestThreadsBusy() throws IOException {
         String post = head(POST, "Content-Length: " + EVENT.length()) + EVENT;
         assertThat(client.send(post).read().status()).isEqualTo(200);

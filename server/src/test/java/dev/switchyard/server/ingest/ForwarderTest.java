@@ -47,7 +47,7 @@ class ForwarderTest {
             peerPort.register(PEERS_ONLY, CompletableFuture::completedFuture);
             Forwarder forwarder = new Forwarder(() -> members, () -> allowed);
             forwarder.servePeers(peerPort, peer);
-            forwarder.serveClients(clientPort, peerPort, peer);
+            forwarder.serveClients(clientPort, peerPort, peer, new ClientReach());
             peerPort.listen(node.host(), node.port() + 2);
             if (node.equals(via)) {
                 clientPort.listen(node.host(), node.port() + 1);

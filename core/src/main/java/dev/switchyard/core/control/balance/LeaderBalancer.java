@@ -54,6 +54,8 @@ public final class LeaderBalancer {
     private final Roster roster;
     private final NodeReports census;
     private final LoadHistory history;
+    private final Ailments ailments;
+    private final boolean patching;
     private final long nowMs;
     private final Workload workload;
     private final Leaders leaders;
@@ -76,11 +78,14 @@ public final class LeaderBalancer {
             Roster roster,
             NodeReports census,
             LoadHistory history,
+            Ailments ailments,
             boolean patching,
             long nowMs) {
         this.roster = roster;
         this.census = census;
         this.history = history;
+        this.ailments = ailments;
+        this.patching = patching;
         this.nowMs = nowMs;
         Map<GroupId, NodeReports.Lead> leads = census.leaders(nowMs);
         workload = new Workload(roster, census, history, leads, nowMs);
@@ -124,14 +129,18 @@ public final class LeaderBalancer {
 
     private void force(String node) {
         List<GroupId> groups = leaders.groupsOf(node);
-        boolean leaves = mustLeave(node);
+        boolean mustLeave = mustLeave(node);
+        boolean leaves = mustLeave || (ailments.isSick(node) && !patching);
         boolean crowded = roster.seats().size() >= LARGE_CLUSTER && groups.contains(GroupId.LEDGER);
         for (GroupId group : groups) {
             if ((leaves || (crowded && group.equals(GroupId.CONTROL)))
                     && given(node) < FORCED_FROM_A_NODE
                     && history.isHeard(node, nowMs)) {
                 leaders.handovers(group, node).stream()
-                        .min(Comparator.<Handover>comparingDouble(next -> Math.max(BUSY_CPU, busyShareAfter(next)))
+                        .filter(next -> mustLeave || !ailments.isSick(next.to()))
+                        .min(Comparator.<Handover, Boolean>comparing(next -> ailments.isSick(next.to()))
+                                .thenComparing(this::wouldCrowd)
+                                .thenComparingDouble(next -> Math.max(BUSY_CPU, busyShareAfter(next)))
                                 .thenComparingInt(next -> leaders.count(next.to())))
                         .ifPresent(this::order);
             }
@@ -288,6 +297,7 @@ public final class LeaderBalancer {
     private boolean canLead(String node) {
         return taken.getOrDefault(node, 0) < Math.max(1, Math.min(step, leaders.kept(node)))
                 && given(node) == 0
+                && !ailments.isSick(node)
                 && history.isSettled(node, nowMs)
                 && census.workersLoaded(node, nowMs)
                 && !census.warmingUp(node, nowMs);

@@ -13,6 +13,8 @@ import dev.switchyard.core.control.RampRules;
 import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.control.Refusal;
 import dev.switchyard.core.control.Request;
+import dev.switchyard.core.control.balance.Ailments;
+import dev.switchyard.core.control.balance.Complaints;
 import dev.switchyard.core.control.balance.LeaderBalancer;
 import dev.switchyard.core.control.balance.LoadHistory;
 import dev.switchyard.core.control.balance.LogSplitter;
@@ -76,6 +78,7 @@ public final class ControlLeader {
     private final Decider decider;
     private final NodeReports census;
     private final LoadHistory history = new LoadHistory();
+    private final Ailments ailments = new Ailments();
     private final BuildWatch builds;
     private final PlanDriver driver;
     private final RepairDriver repairs;
@@ -210,6 +213,15 @@ public final class ControlLeader {
         inboxes.hear(node, news);
     }
 
+    public void hear(Complaints complaints, long receivedMs) {
+        ailments.hear(complaints, receivedMs);
+    }
+
+    /** Whether a node should turn load balancers away. That is never so of more than a third of them. */
+    public boolean stalls(String node) {
+        return ailments.stalls(node);
+    }
+
     /** What a node should now do for the groups that it leads. Each is handed out once. */
     public List<ReplicaInstruction> takeErrands(String node) {
         return Objects.requireNonNullElse(errands.remove(node), List.of());
@@ -325,6 +337,7 @@ public final class ControlLeader {
                         state.config,
                         state.roster,
                         census,
+                        ailments,
                         recentLedger(),
                         offsetMs,
                         clock.trouble(),
@@ -362,6 +375,7 @@ public final class ControlLeader {
             return;
         }
         history.look(state.roster, census, nowMs);
+        ailments.look(state.roster, census, history, nowMs);
         place().ifPresent(this::propose);
         handOver();
         orderMoves();
@@ -369,7 +383,14 @@ public final class ControlLeader {
 
     private void handOver() {
         Map<String, List<ReplicaInstruction>> planned = new LeaderBalancer(
-                        charter.settings(), state.timeS(), state.roster, census, history, desk.awaitsPatch(), nowMs)
+                        charter.settings(),
+                        state.timeS(),
+                        state.roster,
+                        census,
+                        history,
+                        ailments,
+                        desk.awaitsPatch(),
+                        nowMs)
                 .plan();
         if (nowMs >= errandsEndMs) {
             errands.clear();

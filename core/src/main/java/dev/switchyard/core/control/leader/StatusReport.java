@@ -10,6 +10,7 @@ import dev.switchyard.core.control.Ramp;
 import dev.switchyard.core.control.RampRules;
 import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.control.Words;
+import dev.switchyard.core.control.balance.Ailments;
 import dev.switchyard.core.control.balance.ReplicaRoom;
 import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Charter;
@@ -56,6 +57,7 @@ public record StatusReport(
         Config config,
         Roster roster,
         NodeReports census,
+        Ailments ailments,
         @Nullable LedgerSummary ledger,
         long clockOffsetMs,
         @Nullable ClockTrouble clockTrouble,
@@ -181,6 +183,7 @@ public record StatusReport(
                     "No node of zone %s is up. Its replicas are rebuilt elsewhere only after %s of silence. If it will not be back, drain its nodes."
                             .formatted(zone, Durations.format(roster.replaceZoneAfterS())));
         }
+        warnings.addAll(ailments.warnings());
         warnings.addAll(ReplicaWarnings.of(beats()));
         CertificateWarning.of(nodes, Instant.ofEpochMilli(nowMs + clockOffsetMs))
                 .ifPresent(warnings::add);
@@ -407,7 +410,7 @@ public record StatusReport(
                     heard == null ? null : heard.beat().disk().freeBytes(),
                     census.diskLow(name, nowMs),
                     census.shortOfMemory(name, nowMs),
-                    census.strain(name, nowMs).slowOfLate(),
+                    census.strain(name, nowMs).slowOfLate() || ailments.isSick(name),
                     heard == null ? List.of() : heard.beat().limitsReached(),
                     heard == null ? null : heard.beat().certificateExpires(),
                     heard == null ? List.of() : idleVersions(name)));

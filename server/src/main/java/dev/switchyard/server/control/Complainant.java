@@ -1,0 +1,128 @@
+package dev.switchyard.server.control;
+
+import dev.switchyard.core.Messages;
+import dev.switchyard.core.control.balance.CallTails;
+import dev.switchyard.core.control.balance.Complaints;
+import dev.switchyard.core.control.balance.LongWaits;
+import dev.switchyard.core.control.cluster.Member;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.raft.message.Peers;
+import dev.switchyard.routing.IngestProtocol;
+import dev.switchyard.transport.GroupCaller;
+import dev.switchyard.transport.Loops;
+import dev.switchyard.transport.Rpc;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Times the calls that this node makes anyway, and tells control whom it waits for or cannot reach. While all is well, it sends nothing. */
+public final class Complainant {
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+    /** A stall of a fifth of the time leaves a node less than this. */
+    private static final double OVERWORKED_CPU = 0.85;
+
+    private final String node;
+    private final CallTails followers = new CallTails();
+    private final CallTails leaders = new CallTails();
+
+    /**
+     * What else there is to tell.
+     *
+     * @param detours the addresses that this node reaches only through a third
+     * @param ownCpu the share of its cores that its own process has lately used
+     */
+    public record Circumstances(Set<String> detours, boolean clientsDetour, double ownCpu) {}
+
+    public Complainant(String node) {
+        this.node = node;
+    }
+
+    public Rpc timing(Rpc rpc) {
+        return new Rpc() {
+            @Override
+            public CompletableFuture<Bytes> call(String address, int method, Duration timeout, Bytes... body) {
+                return timed(address, method, () -> rpc.call(address, method, timeout, body));
+            }
+
+            @Override
+            public CompletableFuture<Bytes> callOnThisLoop(
+                    String address, int method, Duration timeout, Bytes... body) {
+                return timed(address, method, () -> rpc.callOnThisLoop(address, method, timeout, body));
+            }
+
+            @Override
+            public void close() {
+                rpc.close();
+            }
+        };
+    }
+
+    private CompletableFuture<Bytes> timed(String address, int method, Supplier<CompletableFuture<Bytes>> call) {
+        CallTails tails = tailsOf(method);
+        long sentMs = Loops.nowMs();
+        CompletableFuture<Bytes> reply = call.get();
+        if (tails != null) {
+            reply.thenRun(() -> {
+                long nowMs = Loops.nowMs();
+                tails.answered(address, nowMs - sentMs, nowMs);
+            });
+        }
+        return reply;
+    }
+
+    /** Only these are always answered as soon as can be, and by the callee alone. */
+    private @Nullable CallTails tailsOf(int method) {
+        return switch (method) {
+            case Peers.APPEND -> followers;
+            case IngestProtocol.SUBMIT, IngestProtocol.CLIENT_SUBMIT -> leaders;
+            default -> null;
+        };
+    }
+
+    /** Call it once a second, in a cluster whose version has complaints. */
+    public void complain(Circumstances now, Supplier<List<Member>> members, GroupCaller caller) {
+        long nowMs = Loops.nowMs();
+        List<LongWaits> lateFollowers = followers.endSecond(nowMs);
+        List<LongWaits> lateLeaders = leaders.endSecond(nowMs);
+        boolean overworked = now.ownCpu >= OVERWORKED_CPU;
+        if (lateFollowers.isEmpty()
+                && lateLeaders.isEmpty()
+                && now.detours.isEmpty()
+                && !now.clientsDetour
+                && !overworked) {
+            return;
+        }
+        Map<String, String> names = new HashMap<>();
+        members.get().forEach(member -> names.put(member.peerAddress(), member.name()));
+        Complaints said = Complaints.newBuilder()
+                .setNode(node)
+                .addAllLateFollowers(named(lateFollowers, names))
+                .addAllLateLeaders(named(lateLeaders, names))
+                .addAllDetours(now.detours.stream()
+                        .filter(names::containsKey)
+                        .map(names::get)
+                        .limit(CallTails.MOST_NAMED)
+                        .toList())
+                .setClientsDetour(now.clientsDetour)
+                .setOverworked(overworked)
+                .build();
+        // One that is lost is said again a second later.
+        caller.call(GroupId.CONTROL, Methods.COMPLAIN, TIMEOUT, Messages.bytes(said));
+    }
+
+    private static List<LongWaits> named(List<LongWaits> byAddress, Map<String, String> names) {
+        return byAddress.stream()
+                .filter(waits -> names.containsKey(waits.getNode()))
+                .map(waits -> waits.toBuilder()
+                        .setNode(names.getOrDefault(waits.getNode(), ""))
+                        .build())
+                .toList();
+    }
+}
