@@ -10,6 +10,8 @@
 
 **Second fix.** Each page has a `cursor`: the position and 64 bits of a hash of the cluster's id and its first tick. `FeedCursors` takes the cluster's own mark and its ancestors', and asks the ledger for them only at first and before it refuses. The Java client, `changes` and the manual use the cursor. A list's `next` was opaque already, so it gained a mark for every reader. `through` gets the check of a position.
 
+**A wrong guess.** At first every cursor had the mark of the cluster that answered. A restored cluster then gave other pages than the old one for the same history, which `KeepingDataTest` caught. A position now keeps the mark of the cluster that made it.
+
 | Option | Why not |
 | --- | --- |
 | Choosing the range by a hash | It would have made the old test pass, and left the odds as they were. |

@@ -57,12 +57,15 @@ class ForeignCursorTest {
         }
         String siblings;
         try (TestCluster heir = TestCluster.awaitingRestore(SETTINGS).start()) {
-            heir.done("restore", backup);
+            Instant completeFrom = Instant.parse(
+                    heir.done("restore", backup).get("complete_from").asText());
 
             heir.done("changes", "--after", changes.changes().get(0).cursor());
-            siblings = heir.api()
-                    .adjustments(adjustments.cursor(), null, 1, Duration.ZERO)
-                    .cursor();
+            assertThat(heir.api().adjustments("0", null, 1, Duration.ZERO)).isEqualTo(adjustments);
+            TestCluster.await(
+                    "its windows are complete", () -> heir.status().logTime().isAfter(completeFrom));
+            heir.done("send", events("heir", Instant.now()));
+            siblings = heir.api().changes(changes.next() + 1_000_000, 1, WAIT).cursor();
             lists.forEach(page -> assertRefused(() -> heir.api().getBytes(page)));
         }
         try (TestCluster sibling = TestCluster.awaitingRestore(SETTINGS).start()) {
@@ -70,8 +73,8 @@ class ForeignCursorTest {
             ClusterApi api = sibling.api();
             // These positions are good here, so only the mark can tell.
             String mark = siblings.substring(siblings.indexOf('_'));
-            api.changes(changes.next(), 1, Duration.ZERO);
-            api.adjustments(adjustments.next(), null, 1, Duration.ZERO);
+            api.changes(changes.cursor(), 1, Duration.ZERO);
+            api.adjustments(adjustments.cursor(), null, 1, Duration.ZERO);
 
             assertRefused(() -> api.changes(changes.next() + mark, 1, Duration.ZERO));
             assertRefused(() -> api.adjustments(adjustments.next() + mark, null, 1, Duration.ZERO));

@@ -1,6 +1,7 @@
 package dev.switchyard.core.ledger;
 
 import dev.switchyard.core.backup.Era;
+import dev.switchyard.core.backup.History;
 import dev.switchyard.core.backup.Loss;
 import dev.switchyard.protocol.ClusterVersion;
 import java.util.List;
@@ -8,7 +9,7 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Where a cluster's feeds begin to count, so that a reader's position tells which cluster gave it out. */
-final class FeedPositions {
+public final class FeedPositions {
     /** Leaves room for a million changes a second, and keeps positions within the 53 bits that JSON readers hold. */
     private static final int SECOND_SHIFT = 20;
 
@@ -25,6 +26,20 @@ final class FeedPositions {
 
     static long afterRestoreAt(long timeS) {
         return timeS << SECOND_SHIFT;
+    }
+
+    /** For each era of the history, oldest first, a position that lies above all earlier eras' and no higher than its own. */
+    public static List<Long> leastOfEach(History history) {
+        List<Era> eras = history.eras();
+        return IntStream.range(0, eras.size())
+                .mapToObj(i -> i == 0
+                        ? 0
+                        : afterRestoreAt(Objects.requireNonNullElse(
+                                eras.get(i - 1).restoredAtS(),
+                                i == eras.size() - 1
+                                        ? history.foundedS()
+                                        : eras.get(i).foundedS())))
+                .toList();
     }
 
     /**

@@ -1,8 +1,11 @@
 package dev.switchyard.server.api.reads;
 
+import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.ledger.FeedPositions;
 import dev.switchyard.server.http.ClusterMark;
 import dev.switchyard.server.http.Problem;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,17 +16,29 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The cursors of the feeds of changes and adjustments: a position, and a mark of the founding that gave it out. Two clusters
+ * The cursors of the feeds of changes and adjustments: a position, and a mark of the founding that made it. Two clusters
  * can count through the same positions, so the number alone cannot always tell. Any thread may call it.
  */
 public final class FeedCursors {
     /** Where a reader goes on, and how to spell the cursors of its reply. */
     public record Start(long position, LongFunction<String> cursors) {}
 
-    /** @param ancestors the clusters that this one was restored from */
-    private record Lineage(ClusterMark own, List<ClusterMark> ancestors) {
+    /** @param least no position that it has made is lower */
+    private record Founding(ClusterMark mark, long least) {}
+
+    /** @param foundings those that this cluster was restored from, oldest first, and then its own */
+    private record Lineage(List<Founding> foundings) {
         boolean takes(@Nullable ClusterMark mark) {
-            return mark == null || mark.equals(own) || ancestors.contains(mark);
+            return mark == null || foundings.stream().anyMatch(founding -> founding.mark.equals(mark));
+        }
+
+        /** An inherited position keeps its mark, so that a restored cluster gives the same pages as the old one. */
+        ClusterMark markOf(long position) {
+            int maker = foundings.size() - 1;
+            while (maker > 0 && position < foundings.get(maker).least) {
+                maker--;
+            }
+            return foundings.get(maker).mark;
         }
     }
 
@@ -67,15 +82,24 @@ public final class FeedCursors {
 
     /** Before its first tick, the ledger does not know when it was founded. */
     private Optional<Lineage> learn(Optional<History> found) {
-        Optional<Lineage> lineage = found.filter(past -> past.newest().timeS() > 0)
-                .map(past -> new Lineage(
-                        markOf(clusterId, past.foundedS()),
-                        past.eras().stream()
-                                .filter(era -> era.clusterId() != null)
-                                .map(era -> markOf(Objects.requireNonNull(era.clusterId()), era.foundedS()))
-                                .toList()));
+        Optional<Lineage> lineage =
+                found.filter(past -> past.newest().timeS() > 0).map(past -> lineageOf(past.byCluster()));
         known = lineage.orElse(null);
         return lineage;
+    }
+
+    /** An old release's restore did not record the cluster before it, which gave out no marks either. It takes an era for each cluster. */
+    private Lineage lineageOf(History past) {
+        List<Long> least = FeedPositions.leastOfEach(past);
+        List<Founding> foundings = new ArrayList<>();
+        for (int i = 0; i < least.size() - 1; i++) {
+            Era era = past.eras().get(i);
+            if (era.clusterId() != null) {
+                foundings.add(new Founding(markOf(era.clusterId(), era.foundedS()), least.get(i)));
+            }
+        }
+        foundings.add(new Founding(markOf(clusterId, past.foundedS()), least.get(least.size() - 1)));
+        return new Lineage(foundings);
     }
 
     /** A cluster that is founded again from its charter keeps its id. */
@@ -90,7 +114,7 @@ public final class FeedCursors {
                     "this cursor is from another cluster or an earlier founding, and this one was not restored from"
                             + " that; read again from 0");
         }
-        return new Start(position, next -> lineage.own.after(next, clusterVersion.getAsInt()));
+        return new Start(position, next -> lineage.markOf(next).after(next, clusterVersion.getAsInt()));
     }
 
     private static Start startUnfounded(@Nullable ClusterMark mark, long position) {
