@@ -45,7 +45,7 @@ final class Archive {
         store = new FailingStore(world);
         direct = new StateArchive(store.direct());
         int objectBytes = world.oneOf(List.of(3000, 1 << 20));
-        host = new ArchiveHost(source.cluster, new StateArchive(store.remote(), objectBytes), shelf);
+        host = new ArchiveHost(source.cluster, new StateArchive(store.remote(), objectBytes), shelf, this::examine);
         if (world.chance(0.3)) {
             source.client.machine.after(world.between(0, 20_000), () -> store.goDownFor(world.between(1000, 15_000)));
         }
@@ -105,10 +105,7 @@ final class Archive {
         return groups;
     }
 
-    /** Onto other machines, and perhaps more or fewer. */
-    Simulation restore(StateCut cut, Simulation lost, String name) {
-        world.note("restoring " + ArchiveHost.describe(cut));
-        Revival revival = new Revival(cut, founding(name), world.realMs() / 1000);
+    private Map<GroupId, Loaded> load(StateCut cut, Revival revival) {
         Map<GroupId, Loaded> groups = download(cut);
         groups.replaceAll((group, part) -> new Loaded(
                 part.snapshotIndex(),
@@ -116,6 +113,20 @@ final class Archive {
                 part.entries().stream()
                         .map(entry -> revival.loaded(group, entry))
                         .toList()));
+        return groups;
+    }
+
+    /** Few cuts are ever restored. But any must be a history in which the referee finds nothing wrong. */
+    private void examine(StateCut cut) {
+        Revival revival = new Revival(cut, source.cluster.charter, 0);
+        var unused = source.referee.rewoundTo(keptBy(cut, load(cut, revival)));
+    }
+
+    /** Onto other machines, and perhaps more or fewer. */
+    Simulation restore(StateCut cut, Simulation lost, String name) {
+        world.note("restoring " + ArchiveHost.describe(cut));
+        Revival revival = new Revival(cut, founding(name), world.realMs() / 1000);
+        Map<GroupId, Loaded> groups = load(cut, revival);
         Referee referee = source.referee.rewoundTo(keptBy(cut, groups));
         groups.replaceAll((group, part) -> withLastEntry(group, part, revival, referee));
         NothingIsLost.restored(source.referee, referee, source.cluster.charter.clusterId(), cut.getArchivedThroughS());

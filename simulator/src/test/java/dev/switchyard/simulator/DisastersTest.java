@@ -2,6 +2,12 @@ package dev.switchyard.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.ledger.LedgerState;
+import dev.switchyard.core.restore.Reading;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.simulator.node.MemorySealedStore;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -20,6 +26,15 @@ class DisastersTest {
                     .as("simulator/simulate --lose-cluster %d", seed)
                     .isNull();
         }
+    }
+
+    @Test
+    void aLedgerThatAwaitsABackupIsInNoCut() {
+        Settings settings = Settings.of(List.of(2L), 4, 1, 1, 1);
+        LedgerState ledger = new LedgerState(settings, GroupId.LEDGER, true, new MemorySealedStore(), alarm -> {});
+
+        assertThat(Reading.of(0, GroupId.LEDGER, ledger.reads(), settings).objection())
+                .contains("awaits a restore");
     }
 
     @Test

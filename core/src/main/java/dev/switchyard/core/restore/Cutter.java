@@ -72,10 +72,11 @@ public final class Cutter {
 
     /** It throws what the store or a group fails with. */
     public Result cut() {
-        Reading.OfControl cluster = groups.await(groups.read(GroupId.CONTROL)).ofControl();
-        if (cluster.objection() != null) {
-            return new Discarded(cluster.objection());
+        Reading control = groups.await(groups.read(GroupId.CONTROL));
+        if (control.objection() != null) {
+            return new Discarded(control.objection());
         }
+        Reading.OfControl cluster = control.ofControl();
         StateCut previous = archive.newest().orElse(null);
         requireOwn(previous, cluster);
         List<GroupId> logs =
@@ -133,6 +134,11 @@ public final class Cutter {
         }
         if (last.ofControl().logs() != logs) {
             return "the logs have split";
+        }
+        for (Reading reading : readings.values()) {
+            if (reading.objection() != null) {
+                return reading.objection();
+            }
         }
         return readings.entrySet().stream()
                 .filter(group -> group.getValue().epoch() != last.epoch()

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param index of the last entry that was applied
  * @param epoch the newest that it has
+ * @param objection why no cut can be made of such a state; null if one can
  * @param control null unless the group is control
  * @param root null unless the group is the root of a sharded ledger
  */
@@ -25,46 +26,39 @@ public record Reading(
         long index,
         long timeS,
         long epoch,
+        @Nullable String objection,
         @Nullable OfControl control,
         @Nullable ShardReportReply root) {
-    /**
-     * @param foundedS the first tick
-     * @param objection why no cut can be made of such a state; null if one can
-     */
-    public record OfControl(
-            long revision,
-            int logs,
-            long foundedS,
-            @Nullable String objection) {}
+    private static final String AWAITS_RESTORE = "the cluster awaits a restore";
+
+    /** @param foundedS the first tick */
+    public record OfControl(long revision, int logs, long foundedS) {}
 
     public static Reading of(long index, ControlState state) {
         Routing routing = state.timeline().routing();
-        return new Reading(
-                index,
-                state.timeS(),
-                routing.newestNumber(),
-                new OfControl(
-                        state.config().revision(),
-                        routing.logs(state.settings),
-                        state.timeline().tickFromS(0),
-                        objectionTo(state)),
-                null);
+        OfControl own = new OfControl(
+                state.config().revision(),
+                routing.logs(state.settings),
+                state.timeline().tickFromS(0));
+        return new Reading(index, state.timeS(), routing.newestNumber(), objectionTo(state), own, null);
     }
 
     private static @Nullable String objectionTo(ControlState state) {
         if (state.timeline().routing().clusterVersion() < ClusterVersion.THIRD) {
             return "the upgrade has not been finalized";
         }
-        return Past.holds(state.timeline(), state.config().past()) ? "the cluster awaits a restore" : null;
+        return Past.holds(state.timeline(), state.config().past()) ? AWAITS_RESTORE : null;
     }
 
     public static Reading of(long index, GroupId group, LedgerReads ledger, Settings settings) {
         boolean isRoot = !group.isLedgerShard() && !settings.shardGroups().isEmpty();
-        return new Reading(index, ledger.timeS(), ledger.epoch(), null, isRoot ? ledger.standing(0) : null);
+        // A backup opens the cluster to events long before the ledger has all of it.
+        String objection = ledger.inheritedThroughS().isEmpty() ? AWAITS_RESTORE : null;
+        return new Reading(index, ledger.timeS(), ledger.epoch(), objection, null, isRoot ? ledger.standing(0) : null);
     }
 
     public static Reading of(PartitionState log) {
-        return new Reading(log.index(), log.timeS(), log.routing().newestNumber(), null, null);
+        return new Reading(log.index(), log.timeS(), log.routing().newestNumber(), null, null, null);
     }
 
     OfControl ofControl() {

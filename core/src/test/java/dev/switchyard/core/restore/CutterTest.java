@@ -27,7 +27,7 @@ class CutterTest {
 
     @Test
     void aCommandThatMakesNoEpochDiscardsIt() {
-        whenRead(LOG, () -> cluster.control = new Reading.OfControl(2, 2, 50, null));
+        whenRead(LOG, () -> cluster.control = new Reading.OfControl(2, 2, 50));
 
         assertDiscarded("control has decided");
     }
@@ -46,7 +46,7 @@ class CutterTest {
 
     @Test
     void aSplitWhileSnapshotsAreChosenDiscardsIt() {
-        whenRead(GroupId.CONTROL, () -> cluster.control = new Reading.OfControl(1, 4, 50, null));
+        whenRead(GroupId.CONTROL, () -> cluster.control = new Reading.OfControl(1, 4, 50));
 
         assertDiscarded("split");
     }
@@ -64,11 +64,17 @@ class CutterTest {
                 .isNull();
         assertThat(objection(Timeline.founding("v1", true, ClusterVersion.THIRD)))
                 .contains("awaits a restore");
-        cluster.control =
-                new Reading.OfControl(1, 2, 50, objection(Timeline.founding("v1", false, ClusterVersion.SECOND)));
+        cluster.group(GroupId.CONTROL).objection = objection(Timeline.founding("v1", false, ClusterVersion.SECOND));
 
         assertDiscarded("upgrade");
         assertThat(cluster.store.objects).isEmpty();
+    }
+
+    @Test
+    void anyGroupCanObject() {
+        cluster.group(GroupId.ledgerShard(1)).objection = "it has half a backup";
+
+        assertDiscarded("half a backup");
     }
 
     @Test
@@ -110,14 +116,14 @@ class CutterTest {
         Charter other = ModelGroups.charter("other", 1, ModelGroups.SETTINGS, 3);
         assertThatThrownBy(new Cutter(other, cluster.archive, cluster)::cut).hasMessageContaining("another cluster");
 
-        cluster.control = new Reading.OfControl(1, 2, 51, null);
+        cluster.control = new Reading.OfControl(1, 2, 51);
         assertThatThrownBy(cluster::tryCut).hasMessageContaining("another cluster");
     }
 
     private static String objection(Timeline timeline) {
         ControlState state = ControlState.founding(ModelGroups.CHARTER);
         state.timeline = timeline;
-        return Reading.of(0, state).ofControl().objection();
+        return Reading.of(0, state).objection();
     }
 
     private void whenRead(GroupId wanted, Runnable change) {

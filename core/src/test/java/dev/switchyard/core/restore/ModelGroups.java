@@ -31,12 +31,13 @@ final class ModelGroups implements Cutter.Groups {
         long snapshotIndex = -1;
         long timeS = 100;
         long epoch = 1;
+        String objection;
     }
 
     final MemoryStore store = new MemoryStore();
     final StateArchive archive = new StateArchive(store, OBJECT_BYTES);
     final List<String> calls = new ArrayList<>();
-    Reading.OfControl control = new Reading.OfControl(1, 2, 50, null);
+    Reading.OfControl control = new Reading.OfControl(1, 2, 50);
     Consumer<GroupId> afterReading = group -> {};
     long fileReads;
     private final Map<GroupId, Group> groups = new TreeMap<>();
@@ -106,7 +107,12 @@ final class ModelGroups implements Cutter.Groups {
         calls.add(id.toString());
         Group group = group(id);
         Reading reading = new Reading(
-                group.entries.size() - 1L, group.timeS, group.epoch, id.equals(GroupId.CONTROL) ? control : null, null);
+                group.entries.size() - 1L,
+                group.timeS,
+                group.epoch,
+                group.objection,
+                id.equals(GroupId.CONTROL) ? control : null,
+                null);
         afterReading.accept(id);
         return CompletableFuture.completedFuture(reading);
     }

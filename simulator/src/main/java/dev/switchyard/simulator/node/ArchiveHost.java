@@ -2,6 +2,7 @@ package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.archive.ArchiveException;
 import dev.switchyard.core.restore.Cutter;
+import dev.switchyard.core.restore.GroupArchive;
 import dev.switchyard.core.restore.Reading;
 import dev.switchyard.core.restore.StateArchive;
 import dev.switchyard.core.restore.StateCut;
@@ -27,6 +28,7 @@ import java.util.function.Function;
 /** Runs a {@link Cutter} and the expiry on each node that believes that it leads control. Its calls dawdle, so groups move on between them. */
 public final class ArchiveHost {
     private static final int TRIES = 3;
+    private static final long SLOW_MS = 300;
     private static final long PATIENCE_MS = 2000;
     private static final long UPLOAD_PATIENCE_MS = 8000;
 
@@ -39,9 +41,12 @@ public final class ArchiveHost {
     /** By index, the first reading that found the ledger there. */
     private final Map<Long, During> ledgerReadings = new HashMap<>();
 
+    private final Consumer<StateCut> slowCuts;
     private boolean hurried;
 
-    public ArchiveHost(Cluster cluster, StateArchive archive, SnapshotShelf shelf) {
+    /** @param slowCuts hears of those during which the groups had time to move on */
+    public ArchiveHost(Cluster cluster, StateArchive archive, SnapshotShelf shelf, Consumer<StateCut> slowCuts) {
+        this.slowCuts = slowCuts;
         this.cluster = cluster;
         this.archive = archive;
         this.shelf = shelf;
@@ -71,12 +76,16 @@ public final class ArchiveHost {
     private void work(ControlReplica control) {
 
         while (true) {
-            world.scripts.sleep(world.between(200, 1500));
+            world.scripts.sleep(world.between(100, 700));
             if (control.isLeading()) {
                 attempt(() -> {
                     Caller caller = new Caller(control.machine, hurried ? 0 : world.oneOf(List.of(0.0, 0.2, 0.6)));
                     Cutter.Result result = new Cutter(cluster.charter, archive, caller).cut();
                     world.note(result instanceof Cutter.Made made ? describe(made.cut()) : result.toString());
+                    if (result instanceof Cutter.Made made
+                            && world.nowMs() - taken(made.cut()).beganMs() > SLOW_MS) {
+                        slowCuts.accept(made.cut());
+                    }
                     if (world.chance(0.4)) {
                         archive.expire(keptCuts);
                     }
@@ -123,7 +132,7 @@ public final class ArchiveHost {
             long askedMs = world.nowMs();
             boolean late = !group.equals(GroupId.CONTROL) && world.chance(dawdling);
             CompletableFuture<Reading> reading = from.pause(
-                            late ? world.between(0, world.chance(0.1) ? 12_000 : 2500) : 0)
+                            late ? world.between(0, world.chance(0.1) ? 12_000 : 1800) : 0)
                     .thenCompose(paused -> call(
                             group,
                             PATIENCE_MS,
@@ -141,7 +150,7 @@ public final class ArchiveHost {
             return upload(group, leader -> {
                 Replica.Snapshot<?> newest = leader.snapshot();
                 // A real upload goes on beside the cuts, which keep the older snapshot meanwhile.
-                return newest == null || world.chance(dawdling / 2)
+                return newest == null || (!base.equals(GroupArchive.NO_SNAPSHOT) && world.chance(dawdling / 4))
                         ? base
                         : archive.of(group).putSnapshot(base, shelf.filesOf(leader, newest));
             });
