@@ -1,5 +1,6 @@
 package dev.switchyard.simulator;
 
+import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.FirstJob;
 import dev.switchyard.core.control.cluster.Member;
@@ -94,7 +95,9 @@ final class Archive {
         Map<GroupId, Loaded> groups = new TreeMap<>();
         for (GroupCut part : cut.getGroupsList()) {
             List<Bytes> entries = new ArrayList<>();
-            direct.of(part).readEntries(part, (entry, index) -> entries.add(entry));
+            direct.of(part)
+                    .runsOf(part)
+                    .forEach(run -> entries.addAll(direct.of(part).read(run)));
             groups.put(
                     new GroupId(part.getGroup()),
                     new Loaded(
@@ -154,8 +157,10 @@ final class Archive {
             referee.committed(group, revival.ledgerEntry());
             return part.followedBy(revival.ledgerEntry());
         }
-        Bytes entry =
-                revival.controlEntry(part.asControl(revival.lostCharter())).encode();
+        Bytes entry = revival.controlEntry(
+                        part.asControl(revival.lostCharter()),
+                        Config.founding(revival.charter()).tokens())
+                .encode();
         referee.committed(group, entry);
         Loaded whole = part.followedBy(entry);
         return new Loaded(

@@ -131,5 +131,5 @@ public sealed interface Change {
     record ForgetJars() implements Change {}
 
     /** The state was loaded from an archive, for the nodes of that charter. No leader proposes it. */
-    record Restored(Charter heir, long archivedThroughS) implements Change {}
+    record Restored(Charter heir, Map<String, Grant> tokens, long archivedThroughS) implements Change {}
 }

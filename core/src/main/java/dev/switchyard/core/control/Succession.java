@@ -35,7 +35,7 @@ final class Succession {
         state.logTrimmedS = state.logKeptAfterS();
         Retention own = heir.retention();
         state.config = state.config
-                .withTokens(Config.founding(heir).tokens())
+                .withTokens(restored.tokens())
                 .withRetention(state.config.retention().withArchive(own.archive(), own.archiveS()));
         state.note("(cluster)", "restore", "from an archive, as of " + Words.time(restored.archivedThroughS()), null);
     }

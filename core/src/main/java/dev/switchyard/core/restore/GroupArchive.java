@@ -14,7 +14,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.ObjLongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -25,9 +24,9 @@ import java.util.stream.Stream;
  * it. It keeps nothing in memory: what is there follows from the newest cut.
  *
  * <pre>
- * snapshots/INDEX-HASH     the list of a snapshot's files, and of their pieces
- * pieces/INDEX-HASH        a piece of a file, with the index of the snapshot that brought it
- * entries/FIRST-LAST-HASH  a run of entries. Runs may overlap, since all replicas have the same.
+ * snapshots/INDEX-HASH           the list of a snapshot's files, and of their pieces
+ * pieces/INDEX-HASH              a piece of a file, with the index of the snapshot that brought it
+ * entries/FIRST-LAST-BYTES-HASH  a run of entries. Runs may overlap, since all replicas have the same.
  * </pre>
  */
 public final class GroupArchive {
@@ -38,7 +37,7 @@ public final class GroupArchive {
     private static final String SNAPSHOTS = "snapshots/";
     private static final String PIECES = "pieces/";
     private static final String ENTRIES = "entries/";
-    private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(?:(\\d{1,18})-)?[0-9a-f]{64}");
+    private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(?:(\\d{1,18})-(\\d{1,9})-)?[0-9a-f]{64}");
 
     /** A replica's committed entries. */
     @FunctionalInterface
@@ -47,7 +46,15 @@ public final class GroupArchive {
         List<Bytes> read(long fromIndex, long throughIndex, int maxBytes);
     }
 
-    private record Stored(String key, long first, long last) {}
+    private record Stored(String key, long first, long last, int bytes) {}
+
+    /**
+     * A cut's entries in one object.
+     *
+     * @param first the index of the object's first entry, which may be before them
+     * @param bytes of the object
+     */
+    public record Run(String key, long first, long fromIndex, long throughIndex, int bytes) {}
 
     private final ObjectStore store;
     private final String prefix;
@@ -130,7 +137,9 @@ public final class GroupArchive {
         entries.forEach(entry -> run.addEntries(Messages.wrap(entry)));
         Bytes bytes = Messages.bytes(run.build());
         long last = first + entries.size() - 1;
-        store.create(prefix + ENTRIES + first + "-" + last + "-" + Tokens.sha256(bytes), List.of(bytes));
+        store.create(
+                prefix + ENTRIES + first + "-" + last + "-" + bytes.length() + "-" + Tokens.sha256(bytes),
+                List.of(bytes));
         return last;
     }
 
@@ -145,24 +154,23 @@ public final class GroupArchive {
         return get(key(piece));
     }
 
-    /** Gives each entry of the cut after its snapshot, in order, with its index. */
-    public void readEntries(GroupCut cut, ObjLongConsumer<Bytes> taker) {
-        long next = cut.getSnapshot().getIndex() + 1;
-        for (Stored run : runsOf(cut)) {
-            EntryRun entries = Messages.parse(EntryRun.parser(), get(run.key));
-            for (; next <= Math.min(run.last, cut.getIndex()); next++) {
-                taker.accept(Messages.bytes(entries.getEntries(Math.toIntExact(next - run.first))), next);
-            }
-        }
+    public List<Bytes> read(Run run) {
+        return Messages.parse(EntryRun.parser(), get(run.key))
+                .getEntriesList()
+                .subList((int) (run.fromIndex - run.first), (int) (run.throughIndex + 1 - run.first))
+                .stream()
+                .map(Messages::bytes)
+                .toList();
     }
 
-    private List<Stored> runsOf(GroupCut cut) {
+    /** The entries of the cut after its snapshot, in order. They can be read in any. */
+    public List<Run> runsOf(GroupCut cut) {
         List<Stored> all = list(ENTRIES);
-        List<Stored> runs = new ArrayList<>();
+        List<Run> runs = new ArrayList<>();
         for (long next = cut.getSnapshot().getIndex() + 1; next <= cut.getIndex(); ) {
             String wanted = prefix + ENTRIES + next + "-*";
             Stored run = furthestWith(next, all).orElseThrow(() -> ArchiveException.missing(store, wanted));
-            runs.add(run);
+            runs.add(new Run(run.key, run.first, next, Math.min(run.last, cut.getIndex()), run.bytes));
             next = run.last + 1;
         }
         return runs;
@@ -175,7 +183,7 @@ public final class GroupArchive {
     }
 
     /** The keys of all that the cut needs. It throws if one is missing, but reads only the list of files. */
-    Set<String> keysOf(GroupCut cut) {
+    public Set<String> keysOf(GroupCut cut) {
         Set<String> needed = keysOf(cut.getSnapshot());
         Set<String> present = keys(PIECES);
         for (String key : needed) {
@@ -213,7 +221,8 @@ public final class GroupArchive {
                 .map(name -> new Stored(
                         prefix + folder + name.group(),
                         Long.parseLong(name.group(1)),
-                        Long.parseLong(Objects.requireNonNullElse(name.group(2), name.group(1)))))
+                        Long.parseLong(Objects.requireNonNullElse(name.group(2), name.group(1))),
+                        Integer.parseInt(Objects.requireNonNullElse(name.group(3), "0"))))
                 .toList();
     }
 

@@ -5,6 +5,7 @@ import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Decision;
+import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.ledger.Cursors;
 import dev.switchyard.core.ledger.LedgerEntry;
@@ -17,6 +18,7 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -137,10 +139,11 @@ public final class Revival {
      * cluster's roster or tokens.
      *
      * @param state as of the cut
+     * @param tokens the new cluster's, by hash
      */
-    public ControlEntry controlEntry(ControlState state) {
+    public ControlEntry controlEntry(ControlState state, Map<String, Grant> tokens) {
         return Objects.requireNonNull(state.decide(
                 new Decision.Basis(state.decisions(), state.timeS(), List.of()),
-                List.of(new Change.Restored(heir, cut.getArchivedThroughS()))));
+                List.of(new Change.Restored(heir, tokens, cut.getArchivedThroughS()))));
     }
 }

@@ -87,7 +87,7 @@ final class ModelGroups implements Cutter.Groups {
                 .forEach(file -> all.add(file.getPiecesList().stream()
                         .map(piece -> text(log.read(piece)))
                         .collect(Collectors.joining())));
-        log.readEntries(part, (entry, index) -> all.add(text(entry)));
+        log.runsOf(part).forEach(run -> log.read(run).forEach(entry -> all.add(text(entry))));
         return all;
     }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.Messages;
 import dev.switchyard.core.block.EventBlock;
+import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.cluster.Births;
 import dev.switchyard.core.control.cluster.Charter;
@@ -70,7 +71,7 @@ class RevivalTest {
                 .withMoves(Map.of(LOG, List.of("lost1", "lost2", "lost9")), Map.of());
         Timeline before = state.timeline;
 
-        state.replay(revival.controlEntry(state));
+        state.replay(revival.controlEntry(state, Config.founding(FOUNDED).tokens()));
 
         assertThat(state.timeline).isEqualTo(before);
         assertThat(state.roster.members()).isEqualTo(FOUNDED.founders());
