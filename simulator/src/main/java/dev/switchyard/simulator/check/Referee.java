@@ -121,6 +121,8 @@ public final class Referee {
         next.readers = readers.replaying();
         transcript.replay(cut, next);
         next.readers = readers;
+        next.unsealed.forEach(
+                window -> next.view(window, group -> next.ledger(group).reads()));
         next.events.backfilled().forEach(each -> next.books.confirmed(each.event(), world.nowMs()));
         return next;
     }

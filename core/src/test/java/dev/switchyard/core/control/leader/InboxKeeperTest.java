@@ -136,7 +136,7 @@ class InboxKeeperTest {
         open("n0");
         rig.done(new Command.Close());
 
-        rig.state.apply(new Change.Restored(rig.charter, rig.state.timeS()));
+        rig.state.apply(new Change.Restored(rig.charter, Map.of(), rig.state.timeS()));
 
         assertThat(rig.state.hold().floors()).isNull();
         assertThat(rig.state.mayPlaceInbox("n0")).isTrue();
