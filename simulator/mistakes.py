@@ -556,6 +556,100 @@ MISTAKES = {
     "inbox: it stores what is too early for its home": [
         ("InboxLeader", "timeS + host.settings().maxFutureS()", "timeS + host.settings().maxFutureS() + 3"),
     ],
+    "cut: the logs are read before the ledger": [
+        ("Cutter", "List.of(List.of(GroupId.LEDGER), shards, logs,", "List.of(logs, List.of(GroupId.LEDGER), shards,"),
+    ],
+    "cut: the shards are read before the root": [
+        ("Cutter", "List.of(List.of(GroupId.LEDGER), shards, logs,", "List.of(shards, List.of(GroupId.LEDGER), logs,"),
+    ],
+    "cut: the logs are read before the shards": [
+        ("Cutter", "List.of(List.of(GroupId.LEDGER), shards, logs,", "List.of(List.of(GroupId.LEDGER), logs, shards,"),
+    ],
+    "cut: control is read only at first": [
+        ("Cutter", "String misfit =", "readings.put(GroupId.CONTROL, first); String misfit ="),
+    ],
+    "cut: it stands though control's revision has moved": [
+        ("Cutter", "last.ofControl().revision() != first.ofControl().revision() ||", ""),
+    ],
+    "cut: it stands though control's epoch has moved": [
+        ("Cutter", "|| last.epoch() != first.epoch()", ""),
+    ],
+    "cut: it stands though a group lacks the newest epoch": [
+        ("Cutter", "group.getValue().epoch() != last.epoch() ||", ""),
+    ],
+    "cut: it lacks the logs of a split": [
+        ("Cutter", "last.ofControl().logs() != logs", "false"),
+    ],
+    "cut: snapshots are chosen after the groups are read": [
+        ("Cutter", "Map<GroupId, StoredSnapshot> snapshots = snapshotsAfter(before);", ""),
+        ("Cutter", "describe(previous, snapshots, readings)", "describe(previous, snapshotsAfter(before), readings)"),
+    ],
+    "cut: archived_through is control's time": [
+        ("Cutter", "slowestS - INBOX_LEAD_S", "control.timeS() - INBOX_LEAD_S"),
+    ],
+    "cut: archived_through passes what only an inbox has": [
+        ("Cutter", "slowestS - INBOX_LEAD_S", "slowestS"),
+    ],
+    "cut: it is published before its entries are uploaded": [
+        ("Cutter", "putEntries(before, cut);", "if (archive.publish(cut)) { putEntries(before, cut); return new Made(cut); }"),
+    ],
+    "cut: one is made before the upgrade is finalized": [
+        ("restore/Reading", "< ClusterVersion.THIRD", "< ClusterVersion.SECOND"),
+    ],
+    "cut: one stays though the archive was emptied under it": [
+        ("StateArchive", "cut.getNumber() == 0 ||", "true ||"),
+    ],
+    "archive: expiry goes by the newest cut": [
+        ("StateArchive", "oldest.getGroupsList()", "newest().orElseThrow().getGroupsList()"),
+    ],
+    "archive: expiry goes by a cut that no other follows": [
+        ("StateArchive", "cut(oldest.getNumber() + 1).getPreviousSha256().equals(hashOf(oldest))", "true"),
+    ],
+    "archive: the pieces that a snapshot shares with an older one expire": [
+        ("GroupArchive", "&& !needed.contains(object.key)", "&& !object.key.equals(key(oldest))"),
+    ],
+    "restore: a log forgets backfills that the ledger lacks": [
+        ("PartitionEntry", "new Backfill(0, backfill.earliestS(), backfill.events())", "backfill"),
+    ],
+    "restore: a log is trimmed past the ledger": [
+        ("PartitionEntry", "latestS, 0, advance,", "latestS, trimS, advance,"),
+    ],
+    "restore: a shard seals windows that the root has not": [
+        ("Revival", "follows ? entry.root() : List.of()", "entry.root()"),
+    ],
+    "restore: a shard deletes windows that the root has": [
+        ("Revival", "expires ? entry.expire() : List.of()", "entry.expire()"),
+    ],
+    "restore: fingerprints get a new key": [
+        ("Revival", "data.fingerprintKeyHigh()", "machines.fingerprintKeyHigh()"),
+    ],
+    "restore: the lost cluster's tokens still work": [
+        ("Succession", ".withTokens(restored.tokens())", ""),
+    ],
+    "restore: window versions go back": [
+        ("Losses", "Math.max(versions, shownForS * VERSIONS_A_CLUSTER)", "0"),
+    ],
+    "restore: a second heir of one archive repeats the first one's versions": [
+        ("Losses", "Math.max(versions, shownForS * VERSIONS_A_CLUSTER)", "versions + VERSIONS_A_CLUSTER"),
+    ],
+    "restore: a window's new version keeps its old position": [
+        ("LedgerState", "book.listAgain();", ""),
+    ],
+    "restore: positions are given out again": [
+        ("ledger/Restoration", "if (losses.restoredAtS() > 0)", "if (false)"),
+    ],
+    "restore: a reader of lost adjustments goes on": [
+        ("ledger/Restoration", "FeedPositions.isLostAdjustment(loss, position)", "false"),
+    ],
+    "restore: a reader of the lost cluster is turned away": [
+        ("ledger/Restoration", "FeedPositions.mayBeOf(loss, position)", "false"),
+    ],
+    "restore: a snapshot forgets the loss": [
+        ("Losses", "own = in.getList(each -> each.getJson(Loss.class));", "in.getList(each -> each.getJson(Loss.class));"),
+    ],
+    "cut: one is made while the ledger has half a backup": [
+        ("restore/Reading", "ledger.inheritedThroughS().isEmpty() ?", "false ?"),
+    ],
 }
 
 

@@ -1,0 +1,100 @@
+# A restore that loads state
+
+**The problem.** A [restore](archive.md) lives through the last windows and a day of identities again, on one thread: 52 hours at 2M events/s, by calculation.
+Each kind of state needs [its own re-enactment](restore-decides-nothing.md), and restores, backups and moves bred 61 of 325 bugs. None of it ran in the simulator.
+
+**The design.** The archive gets each group's snapshot files, and its entries after them. A new cluster loads those and starts as after a power cut.
+That is exact for every kind of state at once, if the groups fit together. A **cut** is one index for each group at which they do. The code is `core/restore`, which so far only the simulator runs.
+
+## Which groups fit
+
+Think of each entry that one group makes because of another as a message. A cut must not hold a message's arrival without its sending.
+
+| From | To | What | How the cut deals with it |
+| --- | --- | --- | --- |
+| logs | shards, root | commits, adjustments | The logs are read last. |
+| shards | root | reports, and rows for restating | The root is read first. |
+| root | shards | how far to seal and expire | The restore drops those that pass the root in the cut. |
+| ledger | logs | what may be trimmed, which backfills are recorded | The restore zeroes them. |
+| control | all | ticks, epochs, builds | Control is read again at the end. |
+| all | control | that a version may retire, that a replay has caught up | The cut is discarded if control decided anything meanwhile. |
+| logs | logs | identities, after a split or a widening | The cut is discarded unless each group has the newest epoch. |
+
+What a restore takes out of entries, it cannot take out of a snapshot. So snapshots are chosen before anything is read.
+
+**The first plan read the shards before the root.** A trial by hand had shown that the other order makes sealed versions fall, as from 8 to 1: a shard that has followed a later root seals a window, and can then no longer report its amendments.
+But with the shards first, the root holds reports that its shards have not made. It can show a window as sealed whose rows are still to be computed, or take a recompute for finished.
+
+| Option | Against |
+| --- | --- |
+| Shards first | As above. |
+| Root first, and discard the cut if a shard has followed it further | It passes only while both are read within a second, so one slow node stops the archive. |
+| Root first, and end each shard before the first such entry | It is exact, but each shard must be able to say where that entry is. |
+| **Root first, and drop those parts of the entries at the restore** | Chosen. It is what would have happened had the root's later answers been lost, which shards already bear. |
+| Stop all groups at a marker, as Chandy and Lamport do | A new record in every log, and a wait on the hot path. |
+
+**A cut has every log.** The first plan left out a split's children until they were founded, and kept `births`. But such a child holds `archived_through` at the split anyway, so the cut would gain nothing.
+Without births, a restore may place the logs anywhere.
+
+**What it costs.** A command or an epoch discards the cut that it falls into, and so does the second in which an epoch is on its way to the logs. Commands at more than about one a second would starve the archive.
+A group without a leader stops it too, as it already stops `archived_through`.
+
+## Expiry, with no lock
+
+Replicas' files differ, so they are stored in pieces, named by their hash. The usual trap is a writer that finds a piece present just as expiry deletes it.
+
+| Option | Against |
+| --- | --- |
+| Delete only what has been unused for an hour | A timeout would decide whether data is lost. |
+| Write the list of files first, as a claim | Expiry may have listed the claims before, and delete later. |
+| **A piece's name also has the index of the snapshot that brought it, and a snapshot reuses only its predecessor's pieces** | Chosen. What is older than the oldest kept cut's snapshot and not in it can never be wanted again. A change of leader uploads again the files that the replicas do not share. |
+
+Cuts are numbered, and created only if absent, so there is one line of predecessors. A request that arrives after its number has expired can bring back a cut from outside that line, so each names the hash of the one before, and expiry goes only by one that has an heir.
+
+## Readers
+
+A reader may have seen more of the lost cluster than its archive has. One entry at the end of the ledger's loaded log, a `Resumption`, records a `Loss`. From then on:
+
+- A window that was unsealed in the cut, and had closed by the restore, has a higher version, and gets a new place in the feed.
+- Both feeds count on from the restore's time. A reader of an adjustment that was lost gets 409, since the resend bills it again.
+- The sink and the Kafka source are told the lost cluster's id and `archived_through`.
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| Is the restored cluster a new era? | Yes, as after a backup; no | No. An era has its own epochs, heads and builds, and levels, restating and invoices all walk the eras. Here those go on unchanged. Only the sink and the source need clusters apart, and `History.byCluster` gives them that view. |
+| How far do versions jump? | A million for each restore, as before; a million for each second from the window's close to the restore | By time. If the first heir is lost before its first cut, the same archive is restored again, and the second heir knows nothing of the first. With a count, both show version 1,000,002 with different rows. A year's outage stays within the 53 bits of JSON. |
+
+One case is left. If a second heir takes a *later* cut than the first did, a window that is sealed in that cut keeps its low version. A sealed reply must not change, so that is right for the lost cluster's readers and wrong for the first heir's.
+
+## How it is checked
+
+`simulator/simulate --lose-cluster` runs the usual faults and commands, with a store that is slow, fails, loses replies and carries requests out late. It loses the cluster one to three times, and in a fifth of the seeds also moves it by a backup.
+
+A twin that runs on without the loss cannot be the judge, since a resent event comes later, as a backfill, and commands differ. Instead the referee's whole input is recorded, and a new referee is shown only what the cut holds.
+A sound cut is a history that could have happened, so every existing check must pass on it, and then goes on to judge the restored cluster. Two checks are new: `ReadersGoOn` and `NothingIsLost`.
+
+Only a few cuts are restored, so a referee also goes through each slow one. Without that, reading the shards first survived 60 seeds.
+
+Every rule has a planted mistake in `mistakes.py`, and a test that catches it. These are the ones that were also tried on seeds alone:
+
+| Mistake | First seed that fails | With |
+| --- | --- | --- |
+| The shards are read before the root | 4 | a window that no shard can answer for |
+| The logs are read before the ledger; before the shards | 2; 9 | a window that is final too soon; a total with an event that no log has |
+| Control is read only at first | 16 | windows that never seal |
+| Snapshots are chosen after the readings | 14 | a shard that is past its root |
+| `archived_through` is control's time | 3 | other owners |
+| A log keeps `recordedThrough` | 3 | a backfill that is never billed |
+| A new key for fingerprints | 1 | an event billed twice |
+| No jump of versions; a million for each restore | 2; 4 | a version that goes back |
+| Positions go on as before; a live window keeps its own | 1; 2 | a position with two meanings |
+| A revision has moved; an epoch has; a group lacks the epoch | none of 80 | |
+| A log keeps `trimS`; a shard keeps what it heard from a later root | none of 80 | |
+
+So for the last five, the evidence is the argument above and the trial by hand. Their tests show only that the rule is applied.
+
+## What was wrong at first
+
+- A cut could be made while the ledger had half of a backup's file, since such a restore opens the cluster to events first, and only control was asked. The restored cluster then knew no owners. Now any group can object.
+- The model's senders began to resend as soon as the new nodes started. A log that is still in the past, on a node with a slow clock, refused one as `too_early`. So `restore` must not end before every log has a tick of the present.
+- The first cutter in the simulator dawdled in every try, and half of the seeds never got a cut. That is how the cost above was found.
