@@ -18,6 +18,7 @@ An ack that waits for one log alone will be only as quick as the node that the s
 - A relay answers its runs together. The last one in its reply is arbitrary, so the gateway takes the one whose own waits were longest.
 - `Server-Timing` is a standard, so a browser's tools and proxies' logs show it. The writer of plain replies had refused any header, which would have sent every ack down the slow path. It now takes this one.
 - A series for each pair of nodes would be a million at 1,000 machines. Each node keeps only the 24 that were last most recently, among which a sick node always is.
+- It costs a gateway 0.8 µs and 200 bytes a request ([TimingCost.java](where-the-time-goes/TimingCost.java)). That is under 1% of a request of one event, and nothing for larger ones. The cost at leaders and relays, two small objects a run, was not measured.
 - A stopped process cannot time its own stop. It shows as `network` to other nodes, and as `outside` to a sender.
 
 ## Choosing
@@ -31,3 +32,41 @@ An ack that waits for one log alone will be only as quick as the node that the s
   So it merges the two replies event by event, and reports an event that both accepted. The ack's time is the first reply's.
 - **A connection moves to the chosen node only while a quarter of them are idle.** Otherwise overload would add a TLS handshake to nearly every request.
 - `bench` and `chaos` do not choose. On one machine no node is slower for long, and hedges would add to the cost that `bench` measures.
+
+## What the choice gains alone
+
+**With replies that wait for every log, it takes a third to a half off the p99 where some gateways are slow and the logs keep up. Elsewhere, it gains nothing that these runs can tell from noise.** The guess had been "little".
+
+Senders switched each minute, on one warm cluster, two or three times each way. [The runs](where-the-time-goes.md#two-more-questions) were on VMs whose hosts took up to half of their time. Each figure is one minute's, in milliseconds.
+
+| Machines, and events/s | | Ack median, without | with | Ack p99 of the typical span, without | with |
+| --- | --- | --- | --- | --- | --- |
+| 60; 2M | no fault | 257, 314, 341 | 374, 311, 301 | 774, 835, 1,289 | 1,123, 698, 673 |
+| 60; 2M | one stutters | 246, 278, 490 | 269, 505, 1,274 | 604, 657, 1,987 | 755, 1,658, 2,890 |
+| 12; 180,000 | one stutters | 96, 102, 92 | 114, 95, 87 | 406, 540, 498 | **318, 305, 288** |
+| 12; 180,000, again | one stutters | 89, 87 | 100, 76 | 644, 533 | **357, 283** |
+| 12; 720,000, busier hosts | one stutters | 192, 110 | 108, 85 | 590, 418 | **396, 302** |
+| 12; 720,000 | one stutters | 76, 70, 80 | 82, 78, 73 | 292, 283, 293 | 284, 356, 347 |
+| 12; 1.44M | one stutters | 160, 278, 252 | 285, 272, 200 | 517, 1,009, 870 | 1,035, 975, 635 |
+
+- The gains came where several machines lost 20 to 43% of their time to hosts, so that senders had slow gateways to avoid. No span got under 250 ms.
+- The second row got worse from minute to minute, whichever way, as more leaders fell behind. That choice added to it cannot be ruled out: the minute with choice always came second.
+- Hedges used their whole 5%, probably mostly in vain: the second copy waits for the same slow log. They are for acks that wait for one log.
+- Drawing, zones and hedging were not measured apart. These zones had no delay between them.
+- A span ends a few seconds after its minute, so the minutes without choice have about 0.2% of hedges.
+
+It stays on in `load`, since real senders behind a balancer behave so, and since it is half of the cure: the other half is an ack that waits only for the chosen node.
+
+## Do the metrics name the cause?
+
+On 12 machines at 360,000 events/s, four nodes each had a fault for 40 s, once. The figures are the dashboard's, computed from the nodes' metrics.
+
+| Fault | Its share of the waiting of slow requests | Its own panel, beside the next worst node |
+| --- | --- | --- |
+| A disk of 40 operations a second | Not among the first three. Its leader stepped aside within 5 s. | Waiting for the disk: 70%; 2% |
+| 3% of packets lost | 78%. Its host also took 41% of it. | Segments sent again: 0.3%; 0.0% |
+| 100 ms of delay | 99%, in `network` and `commit` | None |
+| Eight busy loops | Not among the first three. A node whose host took 42% had 76%. | Busy: 90%; 39% |
+
+A panel of each node's own time in `network` was meant to show a slow link, and failed: every node waits for that one, and it was not among the worst three. That panel is gone.
+No metric tells a slow link from a paused process. The first slows most acks, and the second only some.

@@ -38,7 +38,7 @@ The figures are of the 50 minutes before, and include the faults below.
 | Waiting for the host, which ran other guests | 6 | 16 | 23 |
 | Idle: waiting for rounds and for each other | 56 | 64 | 72 |
 
-Release 0.6 does not time a request's phases, so this run cannot say which wait was the longest.
+Release 0.6 does not time a request's phases. [A shorter run](#a-requests-wait-by-phase) does.
 
 ### Why the last ones were last
 
@@ -71,7 +71,7 @@ switchyard deploy v2 && switchyard ramp start v2 --over 1h      # 100 s into the
 
 The load began at 05:42:26. The faults began at 05:53:06 (delay), 05:55:46 (disk), 06:02:03 (loops), 06:05:33 (loss), 06:08:33 (frozen), 06:10:51 (destroyed) and 06:18:46 (zone). Ingest stopped at 06:34:50.
 
-## The next questions
+## Two more questions
 
 Both need separate machines: on one, the processes share cores and a disk, and no host stalls one of them alone.
 
@@ -79,3 +79,65 @@ Both need separate machines: on one, the processes share cores and a disk, and n
    This needs the same 60 machines for a quarter of an hour.
 2. What rate does each of 12 two-core machines hold through a ramp, with its memory of identities full, one machine stopped for 200 ms of each second, and an ack p99 under 250 ms?
    The guess is none, since 200 ms and a usual ack of 60 are over 250.
+
+The build for both was 0.6's event path, with [the timing of phases and senders' choice](senders-choose.md) added. [The rig](where-the-time-goes/rig) ran them, and [compare.py](where-the-time-goes/compare.py) made the figures from [every 10 s](where-the-time-goes/spans). The stutters began at 08:22 (60 machines), 08:44 (12) and 08:54 (12, fuller).
+**The hosts were much busier than in the run above:** they took 14% of the median machine's time and 52% of the last one's, against 6 and 23. So compare these figures only with each other.
+
+## A request's wait by phase
+
+This is the main job on 60 machines for 15 minutes, as far as its ramp's first step. All 1.7 billion events were exact in their minute windows. One machine stuttered in the last six minutes. [sixty-report.txt](where-the-time-goes/sixty-report.txt) is what one `load` printed.
+The table has the six minutes before the stutter. Each figure is the median over senders and spans, so a column need not add up.
+
+| Milliseconds | The typical request | The slowest 1% | Limit |
+| --- | --- | --- | --- |
+| In the sender, and on the way to the node and back | 16 | 56 | 2 |
+| Reading, queueing, decoding and replying | 6 | 21 | 0.1 |
+| The gateway's round | 18 | 33 | 0 |
+| The relay's round | 13 | 13 | 0 |
+| **Between nodes, on four hops** | **81** | 184 | 0 |
+| **The leader's queue** | **90** | **266** | 0 |
+| The leader's cut | 38 | 66 | 0 |
+| The commit | 52 | 104 | 3 |
+| All | 323 | 743, as the sum | 5 |
+| **Of that, after half of its events had their verdicts** | **146** | **566** | 0 |
+
+| Percent of a machine's time | Half of them | 90% | The last |
+| --- | --- | --- | --- |
+| Computing: the node; workers | 15; 0.5 | 18; 0.7 | 23; 1 |
+| Sending and writing: the node in the kernel; tunnels and interrupts | 7; 17 | 8; 20 | 9; 24 |
+| Waiting for the disk | 1 | 1 | 2 |
+| Waiting for the host | 14 | 30 | 52 |
+| Idle | 44 | 53 | 58 |
+
+- **The last log is 45% of a typical wait, and three quarters of a slow one.** It is a different one every few spans. Of the five that held up most, one was the stutterer, and the others had lost 16 to 52% of their time to hosts. Control handed over 176 leaders and moved 51 replicas.
+- **The rounds are a tenth.** They had been the first suspects, since their periods are known.
+- **The leader's queue was a surprise.** It was 14 ms until the fourth minute, and 90 from then on. The likely cause is that control had [spread the largest tenants](wider-spread.md). After that, nearly every run asks another log's leader about some of its events, until `--remember` has passed, which is a day.
+  The trail of this run was not kept, and its ramp began in the same minute. But on 12 machines the trail shows it: that phase rose from 0 to 8 ms within seconds of a widening, and fell back once those identities were forgotten. A cluster with the same ramp and no widening had no rise. At 120,000 events/s a machine, the 20 s after a widening, in which v2 was also deployed, had acks of up to 3 s.
+- **A two-core node that leads two logs cuts only every 50 ms,** since its leaders share 40 entries a second. On 12 machines such nodes were the last of a typical request, with 37 ms in `cut`. So moving a leader from a sick machine to one that already leads slows every mixed request.
+
+## What 12 machines hold
+
+**At no rate did they hold an ack p99 under 250 ms,** with or without senders' choice. Every total was exact.
+
+Three clusters of 12 ran side by side, each at one rate for ten minutes, with three senders, and a guarded ramp to 100% over the last eight. A node that led a log stuttered for the last six, which the table covers.
+
+```sh
+rig found RUN NODES... --no-tls --windows 10s,1m --lateness 1m --max-future 10s --retain-log 0 --remember 60s
+rig node RUN NAME DATA -Xms1500m -Xmx1500m -XX:+AlwaysPreTouch -Dswitchyard.mostIdentities=CAP
+rig load RUN K/3 ZONE RATE 10 RESULTS;  rig ramp RUN 8m;  rig stutter DATA 365
+```
+
+| Events/s a machine | Cap | The median and the fullest node held | Ack median, without and with choice | p99 of the typical span | The best span | Spans over 250 ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| 15,000 | 4.7M | 63%, 82% | 96; 95 | 452; 305 | 294; 267 | all 30 |
+| 60,000 | 21M | 57%, 71% | 75; 82 | 285; 347 | 270; 264 | all 30 |
+| 120,000 | 40M | 60%, 76% | 251; 244 | 835; 847 | 515; 466 | all 30 |
+| 15,000 | 4.2M | 68%, 93% | 88; 91 | 582; 302 | 286; 258 | all 20 |
+| 60,000 | 16.5M | 75%, 79% | 121; 87 | 510; 333 | 317; 281 | all 20 |
+
+The last two rows are a second, fuller run, with four minutes of stutter. The last was on the machines of the third row. Hosts took 7 to 11% of the median machine's time, and up to 43% of one's. So this baseline has more than one sick machine, except in the second row, where the worst lost 18%.
+
+- **What stands in the way:** the stutterer's log. A fifth of all requests meet its stop, so the p99 is 200 ms and a usual ack. `load` put 36 to 67% of the wait for the last log on that node. Control did not keep logs off it: it took one away in three of the five runs, and gave it one in four.
+- **Memory cannot be evenly full.** The fullest node holds twice as many identities as the emptiest, and refuses events at its cap. A cap of 330 times the rate for each machine leaves it about 80% full, and 280 times up to 97%. Control then moves replicas, which made spans with a p99 of 2 to 5 s before the stutter began.
+- With no cap and no stutter, the cluster at 120,000 had only 6 of 25 spans under 250 ms, through its ramp. [An earlier one](real-network.md), on calmer hosts and with no ramp, had held that rate.
+- Senders' machines are held back too, one by 69%. Use three or more, and take the middle one.

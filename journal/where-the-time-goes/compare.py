@@ -4,6 +4,7 @@ Each 10 s takes the middle sender's figure, so that one sender's own stall does 
 out, since the senders are then moving their connections.
 """
 import collections
+import gzip
 import json
 import statistics
 import sys
@@ -12,7 +13,7 @@ from datetime import datetime, timedelta
 first, until, *paths = sys.argv[1:]
 spans = collections.defaultdict(list)
 for path in paths:
-    for span in map(json.loads, open(path)):
+    for span in map(json.loads, gzip.open(path) if path.endswith(".gz") else open(path)):
         middle = datetime.fromisoformat(span["end"][:19]) - timedelta(seconds=5)
         if first <= f"{middle:%H:%M}" < until and middle.second >= 10 and span["figures"].get("ack"):
             spans[f"{middle:%H:%M}", span["choosing"], middle.second // 10].append(span)

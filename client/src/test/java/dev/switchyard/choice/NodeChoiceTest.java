@@ -40,6 +40,16 @@ class NodeChoiceTest {
     }
 
     @Test
+    void quickRepliesDoNotExcuseARecentStall() {
+        choice.answered(choice.begin(0, 0), new AckTiming(), 200 * MS);
+        for (long atMs = 200; atMs < 900; atMs += 10) {
+            choice.answered(choice.begin(0, atMs * MS), new AckTiming(), (atMs + 1) * MS);
+        }
+        assertThat(IntStream.range(0, 200).map(request -> choice.choose(900 * MS)))
+                .doesNotContain(0);
+    }
+
+    @Test
     void aNodeThatFreezesIsLeftBeforeItHasAnswered() {
         choice = new NodeChoice(2, node -> true, new SplittableRandom(1));
         choice.begin(0, 0);
