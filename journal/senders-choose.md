@@ -13,7 +13,7 @@ An ack that waits for one log alone will be only as quick as the node that the s
 | Sampled traces, with timestamps | Clocks on those VMs were up to 23 ms apart, more than most phases take. It also needs a collector. |
 | **Each verdict carries its own waits back, and the gateway keeps those of the last** | Only durations travel, about 6 bytes a run and 20 through a relay. The phases add up to the request's time, since `network` is what is left of each call. |
 
-- The waits follow all that release 0.6 reads of a reply, so its Java clients pass over them. Nodes send them from cluster version 3 on.
+- Nodes send the waits from cluster version 3 on. They follow the rest of a reply, so one reader serves both forms.
 - The core has no clock, so it only notes the two times that it is given anyway: when it judged a run, and when it appended the batch. Those are whole milliseconds, so a single request's phases are each off by up to one. Means are not.
 - A relay answers its runs together. The last one in its reply is arbitrary, so the gateway takes the one whose own waits were longest.
 - `Server-Timing` is a standard, so a browser's tools and proxies' logs show it. The writer of plain replies had refused any header, which would have sent every ack down the slow path. It now takes this one.
