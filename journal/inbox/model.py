@@ -65,10 +65,10 @@ class Floors(namedtuple("Floors", "common named")):
 
 
 def home_of(identity, reroutes):
-    """Two homes at first. A split doubles them, and a widening sends some of home 0's identities to home 1."""
-    kinds = {each.kind for each in reroutes}
+    """Two homes at first. A split doubles them, and each widening sends half of the identities to the next home."""
+    kinds = [each.kind for each in reroutes]
     key = identity % KEYS
-    return (key + ("widen" in kinds and key >= 4 and key % 2 == 0)) % (4 if "split" in kinds else 2)
+    return (key + kinds.count("widen") * (key >= 4)) % (4 if "split" in kinds else 2)
 
 
 class Home:
@@ -221,7 +221,7 @@ class World:
         self.ticks.append(self.ticks[-1] + (self.random.randint(2, 8) if gaps and self.random.random() < 0.15 else 1))
 
     def reroute(self, kind):
-        if all(each.kind != kind for each in self.reroutes):
+        if kind == "widen" or all(each.kind != kind for each in self.reroutes):
             self.reroutes += (Reroute(kind, self.ticks[-1]),)
 
     def place(self):
@@ -283,9 +283,9 @@ class World:
             if promise.logged_by < slowest or self.closed:
                 demand(self.counted.get(promise.event.identity, 10**9) <= promise.logged_by, "a stored event is missing")
 
-    def calm(self, rounds, ticking=True):
+    def calm(self, rounds):
         for _ in range(rounds):
-            self.tick(gaps=False) if ticking else self.raise_floors()
+            self.tick(gaps=False)
             for home in list(self.homes.values()):
                 self.tell(home)
                 for _ in self.ticks:
@@ -306,6 +306,7 @@ class World:
     def recover(self):
         # Homes 2 and 3 are made by their parents, so only a home that has no heir to wait for is down.
         self.down = 0 if len(self.homes) == 4 or all(each.kind != "split" for each in self.reroutes) else None
+        self.calm(1)  # Commits what is proposed, so that it counts below.
         target = self.ticks[-1] + SLACK + 1
         rounds = 12 + len({p.logged_by for p in self.promises if p.logged_by >= self.slowest()}) * 4
         self.calm(rounds)
@@ -363,7 +364,7 @@ class World:
     def run(self):
         usual = dict(arrive=60, repeat=1, lose=2, tick=2, raise_floors=4, place=1, tell=20, home_advances=20, advance=10, store=8,
                      commit=20, deliver=8, report=8, trim=2, elect=1.5, control_fails=0.3, outage=0.5, idle=0.15, retire=0.15,
-                     split=0.15, widen=0.15, close=0.08, reopen=0.3, restore=0.04)
+                     split=0.15, widen=0.6, close=0.08, reopen=0.3, restore=0.04)
         weights = [weight * self.random.choice([0.2, 1, 1, 3]) for weight in usual.values()]
         for step, action in enumerate(self.random.choices(list(usual), weights, k=1500)):
             self.act(action)

@@ -91,7 +91,7 @@ final class StoredAcks {
                 world.oneOf(List.of(2_000L, Long.MAX_VALUE, Long.MAX_VALUE, Long.MAX_VALUE)),
                 world.oneOf(List.of(0L, 500L, Long.MAX_VALUE)),
                 world.oneOf(List.of(4_000L, 15_000L, NEVER_IDLE_MS)));
-        List<Runnable> kinds = new ArrayList<>(List.of(this::elect, this::elect, this::cutOffAHome));
+        List<Runnable> kinds = new ArrayList<>(List.of(this::elect, this::electBehindControl, this::cutOffAHome));
         if (world.chance(0.3)) {
             kinds.add(this::fillAHome);
         }
@@ -110,6 +110,16 @@ final class StoredAcks {
             ModelLog<?> log = world.oneOf(logs);
             log.elect();
         }
+    }
+
+    /** The new leader may have heard less of control than the old one has logged. */
+    private void electBehindControl() {
+        Node node = world.oneOf(cluster.nodes);
+        world.note(node.machine.name + " gets control's records late, and may then lead inboxes");
+        node.feedDelayMs = world.between(3000, 6000);
+        world.after(node.feedDelayMs, () -> node.feedDelayMs = 0);
+        world.after(
+                node.feedDelayMs - 1500, () -> cluster.inboxes.logsOf(inboxes()).forEach(ModelLog::elect));
     }
 
     private void cutOffAHome() {
