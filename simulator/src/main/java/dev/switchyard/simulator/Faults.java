@@ -1,5 +1,8 @@
 package dev.switchyard.simulator;
 
+import dev.switchyard.core.control.Config;
+import dev.switchyard.core.control.Ramp;
+import dev.switchyard.simulator.check.Decisions;
 import dev.switchyard.simulator.node.Cluster;
 import dev.switchyard.simulator.node.LedgerReplica;
 import dev.switchyard.simulator.node.Node;
@@ -9,6 +12,7 @@ import dev.switchyard.simulator.world.Weather;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 
 /** Random faults. Any number overlap. */
@@ -17,11 +21,13 @@ final class Faults {
     private final Cluster cluster;
     private final ClockFaults clocks;
     private final List<Runnable> kinds = new ArrayList<>();
+    private final Decisions decisions;
     private boolean healed;
 
     Faults(Simulation simulation) {
         cluster = simulation.cluster;
         world = cluster.world;
+        decisions = simulation.referee.decisions;
         clocks = new ClockFaults(simulation);
         kinds.add(this::elect);
         // A run has only some kinds, so that the rarer effects of each get their turn.
@@ -37,6 +43,7 @@ final class Faults {
                         this::killWorkers,
                         this::upsetWorkers,
                         this::loseCommits,
+                        this::slowCandidate,
                         this::fillLedger,
                         this::elect)
                 .forEach(kind -> {
@@ -68,6 +75,7 @@ final class Faults {
             node.losesCommits = false;
             node.machine.applyDelayMs = 0;
             node.deadWorkers.clear();
+            node.slowBuilds.clear();
             reconnect(node.machine);
             node.machine.thaw();
             restart(node.machine, false);
@@ -156,6 +164,19 @@ final class Faults {
                 default -> leader.abandonWorkers(world.between(0, 6000), world.between(2000, 15_000));
             }
         });
+    }
+
+    /** For long enough that the guard notices, unless other faults confuse it. */
+    private void slowCandidate() {
+        Config config = decisions.state().config();
+        Ramp ramp = config.ramp();
+        if (ramp != null && ramp.livePlan() != null && ramp.step().percent() > 0) {
+            String build = Objects.requireNonNull(config.builds().get(ramp.candidate()))
+                    .id();
+            world.note(build + " turns slow");
+            cluster.nodes.forEach(node -> node.slowBuilds.add(build));
+            world.after(30_000, () -> cluster.nodes.forEach(node -> node.slowBuilds.remove(build)));
+        }
     }
 
     /** The workers carry on, so the ledger is next offered a commit that skips several ticks and their rows. */

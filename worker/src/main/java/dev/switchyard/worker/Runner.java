@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -43,7 +44,8 @@ final class Runner implements Runnable {
         }
     }
 
-    private record Order(Message message, List<Message> entries) {}
+    /** @param closed whether the node has since closed its run */
+    private record Order(Message message, List<Message> entries, AtomicBoolean closed) {}
 
     /** It differs for each run of the job, of which one event may have several. */
     private record Place(long begun, @Nullable BlockReader block, int offset, int runs) {}
@@ -55,6 +57,9 @@ final class Runner implements Runnable {
     private final Consumer<Message> out;
     private final BlockingQueue<Order> queue = new LinkedBlockingQueue<>();
     private final Map<Long, Run> runs = new HashMap<>();
+    /** By attempt. Only the thread that submits uses the table. */
+    private final Map<Long, AtomicBoolean> closings = new HashMap<>();
+
     private volatile @Nullable Run running;
     private volatile boolean configuring;
     /** Entries and instances of the job, counted as each is begun. */
@@ -93,8 +98,14 @@ final class Runner implements Runnable {
         return configuring;
     }
 
+    /** A close takes effect at once, or a slow job would first grind through all that it has been fed. */
     void submit(Message order, List<Message> entries) {
-        queue.add(new Order(order, entries));
+        AtomicBoolean closed = closings.computeIfAbsent(order.attempt(), opened -> new AtomicBoolean());
+        if (order.kind() == Kind.CLOSE) {
+            closings.remove(order.attempt());
+            closed.set(true);
+        }
+        queue.add(new Order(order, entries, closed));
     }
 
     @Override
@@ -104,9 +115,11 @@ final class Runner implements Runnable {
                 Order order = queue.take();
                 setBusy(true);
                 for (Message entry : order.entries) {
-                    apply(order.message.attempt(), entry);
+                    if (!order.closed.get()) {
+                        apply(order.message.attempt(), entry);
+                    }
                 }
-                take(order.message);
+                take(order.message, order.closed);
                 setBusy(false);
             }
         } catch (InterruptedException e) {
@@ -114,9 +127,9 @@ final class Runner implements Runnable {
         }
     }
 
-    private void take(Message message) {
+    private void take(Message message, AtomicBoolean closed) {
         switch (message.kind()) {
-            case OPEN -> open(WorkerMessages.Open.decode(message.body()));
+            case OPEN -> open(WorkerMessages.Open.decode(message.body()), closed);
             case COMPUTE, COMPUTE_SAME -> credit(message);
             case MARK -> out.accept(message);
             case CLOSE -> end(message.attempt());
@@ -124,7 +137,7 @@ final class Runner implements Runnable {
         }
     }
 
-    private void open(WorkerMessages.Open open) {
+    private void open(WorkerMessages.Open open, AtomicBoolean closed) {
         Task task = open.task();
         Consumer<Commit> commits = commit -> {
             Encoder body = new Encoder(commit.bytes());
@@ -136,6 +149,7 @@ final class Runner implements Runnable {
         Computation computation =
                 new Computation(setup.settings(), task, open.from(), threads, build, Computation.CHUNK_BYTES, commits);
         computation.spillTo(new Spill(budget::limitOfARun, () -> new ScratchFile(scratch)));
+        computation.giveUpWhen(closed::get);
         computation.reportFloodsTo(
                 tenant -> out.accept(new Message(Kind.FLOOD, task.attempt(), 0, Bytes.utf8(tenant))));
         end(task.attempt());

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -71,6 +72,26 @@ class RunnerTest {
 
         assertThat(stuckOrDone.join().kind()).isEqualTo(Kind.MARK);
         assertThat(looks).hasSize(3 * Watchdog.HANG_AFTER_S).containsOnly(false);
+    }
+
+    @Test
+    void aClosedRunDropsItsBacklogAndTheRestOfItsEntry() {
+        CompletableFuture<Void> entered = new CompletableFuture<>();
+        CompletableFuture<Void> closed = new CompletableFuture<>();
+        AtomicInteger computed = new AtomicInteger();
+        Runner runner = opened(dir, () -> (event, meters) -> {
+            entered.complete(null);
+            closed.join();
+            computed.incrementAndGet();
+        });
+        compute(ParallelRunTest.LOG, runner);
+        entered.join();
+
+        runner.submit(new Message(Kind.CLOSE, 1, 0, Bytes.EMPTY), List.of());
+        closed.complete(null);
+
+        assertThat(stuckOrDone.join().kind()).isEqualTo(Kind.MARK);
+        assertThat(computed).hasValueBetween(1, 32);
     }
 
     private static void compute(List<Bytes> log, Runner runner) {

@@ -16,12 +16,14 @@ import java.util.stream.IntStream;
 
 /**
  * Computes what the stock job does with the definitions of {@link Gauge}, unless the setting {@code fail} names a way to fail on one meter,
- * or {@code tenfold} the start of the ids whose events it bills ten times over.
+ * or {@code tenfold} the start of the ids whose events it bills ten times over. With {@code slow_from_ms}, it crawls for a while from
+ * that time on.
  */
 public final class FaultyJob implements Job {
     static final String POISON_METER = "poison";
     static final String FAIL = "fail";
     static final String TENFOLD = "tenfold";
+    static final String SLOW_FROM = "slow_from_ms";
     static final List<String> WAYS =
             List.of("throw", "hang", "memory", "exit", "interrupt", "thread", "flood", "parallel", "surrogate");
 
@@ -30,15 +32,22 @@ public final class FaultyJob implements Job {
 
     private static final int FLOOD_METERS = 10_000;
 
+    /** Longer than the guard takes. It ends, since a plain rollback may come first. */
+    private static final long SLOW_FOR_MS = 35_000;
+
+    private static final long SLOW_EVENT_NANOS = 300_000_000;
+
     private BigDecimal scale = BigDecimal.ONE;
     private String fail = "";
     private String tenfold = "";
+    private long slowFromMs;
 
     @Override
     public void configure(Map<String, String> settings) {
         scale = new BigDecimal(settings.getOrDefault("scale", "1"));
         fail = settings.getOrDefault(FAIL, "");
         tenfold = settings.getOrDefault(TENFOLD, "");
+        slowFromMs = Long.parseLong(settings.getOrDefault(SLOW_FROM, "0"));
     }
 
     @Override
@@ -48,6 +57,11 @@ public final class FaultyJob implements Job {
 
     @Override
     public void process(Event event, Meters meters) {
+        if (slowFromMs > 0
+                && System.currentTimeMillis() >= slowFromMs
+                && System.currentTimeMillis() < slowFromMs + SLOW_FOR_MS) {
+            LockSupport.parkNanos(SLOW_EVENT_NANOS);
+        }
         // It adds first, so that half of a failed event's work is there to be counted twice.
         boolean wrong = !tenfold.isEmpty() && event.id().startsWith(tenfold);
         if (event.meter().equals(Gauge.TYPE)) {

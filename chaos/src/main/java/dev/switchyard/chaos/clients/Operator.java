@@ -31,6 +31,7 @@ import java.util.TreeSet;
 final class Operator {
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
     static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
+    private static final long SLOW_AFTER_MS = 20_000;
     private static final int MAX_VERSIONS = 3;
     private static final Set<Status.Phase> UNDER_WAY =
             Set.of(Status.Phase.MANUAL, Status.Phase.SHADOW, Status.Phase.RAMPING);
@@ -166,8 +167,14 @@ final class Operator {
     private void rampSubtle(String version, BigDecimal scale) {
         history.add(new Entry.Scale(version, scale, true));
         String wrongOn = random.nextBoolean() ? Events.LATE : Entry.Identity.MARKED;
-        Map<String, String> settings =
-                Map.of("scale", scale.toPlainString(), FaultyJob.TENFOLD, subtleTried == 1 ? Events.LATE : wrongOn);
+        // Every third is right, but turns slow once it has passed its shadow.
+        Map<String, String> settings = subtleTried % 3 == 2
+                ? Map.of(
+                        "scale",
+                        scale.toPlainString(),
+                        FaultyJob.SLOW_FROM,
+                        String.valueOf(System.currentTimeMillis() + SLOW_AFTER_MS))
+                : Map.of("scale", scale.toPlainString(), FaultyJob.TENFOLD, subtleTried == 1 ? Events.LATE : wrongOn);
         if (order(new Command.Deploy(version, uploadJar(), settings)) == Result.DONE) {
             order(Command.RampStart.of(version, List.of(50.0, 100.0), 365 * 86_400, false));
         }

@@ -48,8 +48,23 @@ public sealed interface Change {
     /** The plan's shadow has had only late events, and is to compare those too. */
     record ShadowLateEvents(long revision) implements Change {}
 
-    /** The guard's rollback. */
-    record Abort(long revision, String reason) implements Change {}
+    /**
+     * The guard's rollback.
+     *
+     * @param recompute a {@code rollback --recompute} to follow it, for a candidate that is too slow to finish its windows
+     */
+    record Abort(long revision, String reason, @Nullable Order recompute) implements Change {
+        public Abort(long revision, String reason) {
+            this(revision, reason, null);
+        }
+
+        /** The arguments are as in an {@link Order}. */
+        public Abort recomputing(@Nullable Map<String, Long> sealedS, boolean recomputing, List<String> held) {
+            Request request = new Request("", ControlState.GUARD, new Command.Rollback(true));
+            return new Abort(
+                    revision, reason, new Order(request, revision, null, null, sealedS, recomputing, held, List.of()));
+        }
+    }
 
     /**
      * A guarded window differs from the base's.

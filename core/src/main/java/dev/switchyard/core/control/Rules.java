@@ -88,7 +88,7 @@ final class Rules {
         } else if (change instanceof Change.ShadowLateEvents late && late.revision() == state.config.revision()) {
             new RampRules(state, "(plan)").shadowLateEvents();
         } else if (change instanceof Change.Abort abort && abort.revision() == state.config.revision()) {
-            new RampRules(state, ControlState.GUARD).rollback(abort.reason());
+            abort(abort);
         } else if (change instanceof Change.Repair repair && repair.revision() == state.config.revision()) {
             new RecomputeRules(state, ControlState.GUARD).repair(repair);
         } else if (change instanceof Change.Replace replace && replace.revision() == state.config.revision()) {
@@ -120,6 +120,25 @@ final class Rules {
             unusedJars().forEach(state.jars::remove);
         } else if (change instanceof Change.Restored restored) {
             new Succession(state).apply(restored);
+        }
+    }
+
+    /** The rollback stands even if the recompute is refused. */
+    private void abort(Change.Abort abort) {
+        new RampRules(state, ControlState.GUARD).rollback(abort.reason());
+        Change.Order recompute = abort.recompute();
+        if (recompute != null) {
+            Runnable undo = undoer();
+            try {
+                var unused = new RecomputeRules(state, ControlState.GUARD).rollback(recompute);
+            } catch (Refusal refusal) {
+                undo.run();
+                state.note(
+                        ControlState.GUARD,
+                        "recompute_abandoned",
+                        "the slow build goes on with its windows: " + refusal.reason(),
+                        null);
+            }
         }
     }
 

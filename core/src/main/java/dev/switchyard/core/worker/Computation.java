@@ -15,6 +15,7 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,7 @@ public final class Computation implements LogReader.Listener {
 
     private @Nullable Spill spill;
     private Consumer<String> onFlood = tenant -> {};
+    private BooleanSupplier unwanted = () -> false;
     private final RowFloods floods = new RowFloods(RowFloods.LIMIT_BYTES, tenant -> onFlood.accept(tenant));
 
     /** On the caller's thread alone. */
@@ -82,6 +84,11 @@ public final class Computation implements LogReader.Listener {
     /** The listener hears, on a thread of the job, a tenant that makes too many rows. */
     public void reportFloodsTo(Consumer<String> listener) {
         onFlood = listener;
+    }
+
+    /** Once that holds, and it must then go on holding, the job gets only a few more events, and no commit is made. Any thread of the job asks. */
+    public void giveUpWhen(BooleanSupplier isUnwanted) {
+        unwanted = isUnwanted;
     }
 
     /** What its rows take. Between entries only. */
@@ -139,7 +146,8 @@ public final class Computation implements LogReader.Listener {
     }
 
     private void addPart() {
-        ComputationPart added = new ComputationPart(settings.smallestS(), threads.newJob(), this::share, floods);
+        ComputationPart added = new ComputationPart(
+                settings.smallestS(), threads.newJob(), this::share, floods, () -> unwanted.getAsBoolean());
         parts = Stream.concat(parts.stream(), Stream.of(added)).toList();
     }
 
@@ -187,7 +195,9 @@ public final class Computation implements LogReader.Listener {
     public void tick(long fromS, long toS, boolean flush) {
         // A replay from the archive parks nothing, so it can have rows of a window that has yet to open.
         long lastDueS = flush ? toS : toS - settings.graceS() - settings.smallestS();
-        CommitWriter commit = toS > task.cursorS() ? new CommitWriter(task, build, fromS, toS, chunkBytes, out) : null;
+        CommitWriter commit = toS > task.cursorS() && !unwanted.getAsBoolean()
+                ? new CommitWriter(task, build, fromS, toS, chunkBytes, out)
+                : null;
         for (ComputationPart part : parts) {
             part.drain(lastDueS, commit);
         }

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class ComputationPart {
     private static final int ROWS_BETWEEN_LOOKS = 1024;
     private static final int STRETCHES_BETWEEN_LOOKS = 32;
+    /** A slow job can take minutes over one entry. */
+    private static final int EVENTS_BETWEEN_LOOKS = 32;
 
     private final long windowSizeS;
     private final Job job;
@@ -29,11 +32,14 @@ final class ComputationPart {
 
     private final Selection chosen = new Selection(this::open);
     private final RowAllowance allowance;
+    private final BooleanSupplier unwanted;
     private @Nullable BlockReader current;
     private Names numbering = Dictionary.empty().series();
     private int stretches;
 
-    ComputationPart(long windowSizeS, Job job, Function<Window, BucketSet> shares, RowFloods floods) {
+    ComputationPart(
+            long windowSizeS, Job job, Function<Window, BucketSet> shares, RowFloods floods, BooleanSupplier unwanted) {
+        this.unwanted = unwanted;
         allowance = new RowAllowance(floods);
         this.windowSizeS = windowSizeS;
         this.job = job;
@@ -103,7 +109,7 @@ final class ComputationPart {
         }
         char[] buckets = event.seriesNames().buckets();
         current = event;
-        for (int i = 0; i < chosen.count(); i++) {
+        for (int i = 0; i < chosen.count() && (i % EVENTS_BETWEEN_LOOKS != 0 || !unwanted.getAsBoolean()); i++) {
             event.moveTo(chosen.event(i));
             Tally tally = chosen.tally(i);
             tally.events.add(buckets[event.series()]);

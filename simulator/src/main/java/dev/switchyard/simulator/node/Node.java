@@ -20,6 +20,7 @@ import dev.switchyard.protocol.ReplicaStatus;
 import dev.switchyard.simulator.world.Machine;
 import dev.switchyard.simulator.world.Replica;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +44,9 @@ public final class Node {
 
     /** How late control's records reach it. */
     public long feedDelayMs;
+
+    /** By id, the builds that get through no event here, though their workers live. */
+    public final Set<String> slowBuilds = new HashSet<>();
 
     /** Whether its workers' commits vanish before they are sent, with nobody noticing. */
     public boolean losesCommits;

@@ -26,11 +26,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One {@link Computation} over what it is fed, at a worker's own pace. */
 final class WorkerRun {
+    private static final long CRAWL_LOOK_MS = 500;
+
     private final Machine machine;
     private final Task task;
     private final Build build;
     private final RunListener listener;
     private final BooleanSupplier processLives;
+    private final BooleanSupplier crawls;
     private final Computation computation;
     private final CommitCheck check;
     private final ArrayDeque<Runnable> inbox = new ArrayDeque<>();
@@ -47,6 +50,7 @@ final class WorkerRun {
         this.build = build;
         this.listener = listener;
         this.processLives = processLives;
+        crawls = () -> node.slowBuilds.contains(build.id());
         commits = listener::committed;
         int chunkBytes = machine.world.oneOf(List.of(1, 40, Computation.CHUNK_BYTES));
         Settings settings = node.cluster.charter.settings();
@@ -105,6 +109,11 @@ final class WorkerRun {
 
     private void work() {
         awake = false;
+        if (crawls.getAsBoolean() && processLives.getAsBoolean() && !over) {
+            awake = true;
+            machine.after(CRAWL_LOOK_MS, this::work);
+            return;
+        }
         if (!processLives.getAsBoolean()) {
             end(null);
         }

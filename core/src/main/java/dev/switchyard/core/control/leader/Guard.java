@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,33 +48,44 @@ final class Guard {
     /** Something that has been so at every look since a time, and how large it was then. */
     private record Sign(long sinceMs, long size) {}
 
+    /** @param holdsWindows whether the candidate is too slow, and has windows that would wait for it */
+    record Verdict(String reason, boolean holdsWindows) {}
+
     Guard(ControlState state, NodeReports census) {
         this.state = state;
         this.census = census;
     }
 
     /** Why the candidate must go, if it must. */
-    Optional<String> verdict(Ramp ramp, Plan plan, @Nullable LedgerSummary ledger, long nowMs) {
+    Optional<Verdict> verdict(Ramp ramp, Plan plan, @Nullable LedgerSummary ledger, long nowMs) {
         signs = nextSigns;
         nextSigns = new HashMap<>();
         List<String> reasons = new ArrayList<>();
+        List<Verdict> slowness = new ArrayList<>();
         boolean waived = ramp.guard() != 0 && state.timeline.routing().newest().guard() == null;
         if (ledger != null && !waived) {
             difference(ramp, plan, ledger).ifPresent(reasons::add);
         }
         Map<GroupId, NodeReports.Lead> leaders = census.leaders(nowMs);
         for (Lane lane : List.of(Lane.shadowOf(ramp.candidate()), Lane.owner(ramp.candidate()))) {
+            boolean owns = !lane.shadow() || ramp.step().percent() > 0;
+            Consumer<String> tooSlow = reason -> slowness.add(new Verdict(reason, owns));
             for (NodeReports.Heard node : census.allUp(nowMs)) {
-                failure(ramp, lane, node.beat().member().name(), nowMs).ifPresent(reasons::add);
+                String name = node.beat().member().name();
+                failure(ramp, lane, name, nowMs)
+                        .ifPresentOrElse(
+                                reasons::add,
+                                () -> saturation(ramp, lane, name, nowMs).ifPresent(tooSlow));
             }
             for (int partition = 0; ledger != null && partition < ledger.logs(); partition++) {
                 NodeReports.Lead lead = leaders.get(GroupId.partition(partition));
                 if (lead != null) {
-                    lag(ramp, lane, partition, lead, ledger, nowMs).ifPresent(reasons::add);
+                    lag(ramp, lane, partition, lead, ledger, nowMs).ifPresent(tooSlow);
                 }
             }
         }
-        return reasons.stream().findFirst();
+        return Stream.concat(reasons.stream().map(reason -> new Verdict(reason, false)), slowness.stream())
+                .findFirst();
     }
 
     /** What is wrong with a worker just now, and will be a verdict if it lasts; null if nothing is. */
@@ -131,10 +144,15 @@ final class Guard {
                                 .orElse(""));
     }
 
-    private Optional<String> failure(Ramp ramp, Lane lane, String node, long nowMs) {
+    private @Nullable WorkerReport reportOfPresentBuild(Lane lane, String node, long nowMs) {
         WorkerReport report = census.worker(lane, node, nowMs);
         Build build = state.config.builds().get(lane.version());
-        if (report == null || build == null || !report.build().equals(build.id())) {
+        return report != null && build != null && report.build().equals(build.id()) ? report : null;
+    }
+
+    private Optional<String> failure(Ramp ramp, Lane lane, String node, long nowMs) {
+        WorkerReport report = reportOfPresentBuild(lane, node, nowMs);
+        if (report == null) {
             return Optional.empty();
         }
         WorkerReport base = census.worker(Lane.owner(ramp.from()), node, nowMs);
@@ -147,7 +165,14 @@ final class Guard {
         if (crashes > MAX_CRASHES) {
             return Optional.of("%s's worker died or hung %d times on %s".formatted(lane, crashes, node));
         }
-        boolean saturated = lane.shadow() && base != null && report.busyShare() > 0.9 && base.busyShare() < 0.1;
+        return Optional.empty();
+    }
+
+    private Optional<String> saturation(Ramp ramp, Lane lane, String node, long nowMs) {
+        WorkerReport report = reportOfPresentBuild(lane, node, nowMs);
+        WorkerReport base = census.worker(Lane.owner(ramp.from()), node, nowMs);
+        boolean saturated =
+                lane.shadow() && report != null && base != null && report.busyShare() > 0.9 && base.busyShare() < 0.1;
         if (saturated && lasted("saturated " + node, 0, nowMs) >= SATURATED_FOR_MS) {
             return Optional.of(
                     "%s is too slow: its worker on %s has no time to spare, while %s's is %s busy with the same events"

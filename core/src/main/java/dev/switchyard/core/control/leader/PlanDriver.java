@@ -6,6 +6,7 @@ import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.Plan;
 import dev.switchyard.core.control.Ramp;
 import dev.switchyard.core.control.RampRules;
+import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.control.Words;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.ledger.reply.Comparison;
@@ -62,9 +63,9 @@ final class PlanDriver {
             guard = new Guard(state, census);
         }
         long revision = state.config.revision();
-        Optional<String> verdict = guard.verdict(ramp, plan, ledger, nowMs);
+        Optional<Guard.Verdict> verdict = guard.verdict(ramp, plan, ledger, nowMs);
         if (verdict.isPresent() || plan.paused()) {
-            return verdict.map(reason -> new Change.Abort(revision, reason));
+            return verdict.map(bad -> abort(bad, ramp.candidate(), ledger));
         }
         if (ledger == null || traffic == null || !census.complete(state.roster, nowMs)) {
             waiting = "the guard has no recent word from the ledger or the nodes";
@@ -94,6 +95,19 @@ final class PlanDriver {
                                 trials.size(),
                                 trials.stream().mapToLong(Comparison::rows).sum());
         return Optional.of(step(ramp, plan.nextStep(), traffic, note));
+    }
+
+    private Change abort(Guard.Verdict verdict, String candidate, @Nullable LedgerSummary ledger) {
+        Change.Abort abort = new Change.Abort(state.config.revision(), verdict.reason());
+        if (!verdict.holdsWindows()) {
+            return abort;
+        }
+        Recomputes known = new Recomputes(state.timeline, state.settings);
+        List<String> held = known.lastOrders().keySet().stream()
+                .filter(version -> ledger == null || known.isUnderWay(version, ledger.epoch(), ledger.sealing()))
+                .toList();
+        return abort.recomputing(
+                ledger == null ? null : ledger.sealing().sealedOf(candidate), held.contains(candidate), held);
     }
 
     /** Its time matters more than its exact share, so it goes by buckets if the ledger is silent. */
