@@ -88,6 +88,9 @@ MISTAKES = {
     "a search for an old backfill passes over renewals": [
         ("IdentitySearch", "seen.setTo(batch.renewed());", ""),
     ],
+    "a slow candidate keeps its windows after the guard's rollback": [
+        ("PlanDriver", "if (!verdict.holdsWindows()) {", "if (true) {"),
+    ],
     "a ramp ships the code that a repair gave its candidate": [
         ("control/RampRules", "Refusal.ifAny(objectionToBorrowed(state, asked.version()));", ""),
     ],
