@@ -87,6 +87,17 @@ class OldLateEventsTest {
     }
 
     @Test
+    void anOutageDoesNotTakeTheLogThatFillsAGap() {
+        script = new Script(4, 3000);
+        List<Usage> listed = refuseSome();
+        forgetAll();
+        script.world.skip(3_600_000);
+        script.world.runFor(120_000);
+
+        assertThat(listed.stream().map(this::backfill)).containsOnly(Verdict.ADJUSTED);
+    }
+
+    @Test
     void anOldBackfillThatWasNeverListedIsJudgedByTheLog() {
         script = new Script(4, WHOLE_LOG);
         Usage counted = script.event(5, 1);

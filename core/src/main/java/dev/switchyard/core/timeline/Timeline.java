@@ -46,6 +46,22 @@ public record Timeline(List<Run> runs, Routing routing) {
                 .orElse(0);
     }
 
+    /** The time that lies so many ticks before another. It leaves out outages, in which log time jumps. */
+    public long ticksBeforeS(long timeS, long ticks) {
+        long endS = timeS;
+        long left = ticks;
+        for (int i = runs.size() - 1; i >= 0 && left > 0; i--) {
+            Run run = runs.get(i);
+            if (run.firstS() <= timeS) {
+                endS = Math.min(timeS, run.lastS());
+                long taken = Math.min(left, endS - run.firstS() + 1);
+                endS -= taken;
+                left -= taken;
+            }
+        }
+        return endS - left;
+    }
+
     /** The first tick at or after that time, or the last of all. */
     public long tickFromS(long timeS) {
         return runs.stream()

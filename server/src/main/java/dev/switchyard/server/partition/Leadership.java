@@ -203,8 +203,10 @@ final class Leadership implements CommitLine.Subscriber {
         leader.ownersCommitted(cursors.ownersS());
         // A node that has not heard of a recompute keeps what control took to be there when it accepted it.
         Timeline known = node.timeline().get();
-        long expiredS = Math.min(cursors.timeS(), known.timeS())
-                - node.link().retention().keptLogS(node.settings());
+        // Outages do not count, or a long one would take the log that the late list's next check may need.
+        long expiredS = known.ticksBeforeS(
+                Math.min(cursors.timeS(), known.timeS()),
+                node.link().retention().keptLogS(node.settings()));
         long archivedS = node.link().archivedThroughS(partition);
         long neededS = Math.min(cursors.settledS(), node.sender().forMending().neededAfterS(known, node.settings()));
         if (node.link().disksAreAmple()) {

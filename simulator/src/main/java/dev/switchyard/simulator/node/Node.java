@@ -131,8 +131,8 @@ public final class Node {
     }
 
     long logKeptAfterS(long ledgerTimeS) {
-        long expiredS =
-                Math.min(ledgerTimeS, timeline.timeS()) - config.retention().logS();
+        long expiredS = timeline.ticksBeforeS(
+                Math.min(ledgerTimeS, timeline.timeS()), config.retention().logS());
         return Math.min(expiredS, gateway().forMending.neededAfterS(timeline, cluster.charter.settings()));
     }
 

@@ -257,16 +257,7 @@ public final class OldBackfills {
      */
     private long firstCopyS(OldEvent event) {
         long timeS = event.key().timeS() - settings.maxFutureS() - 1;
-        long leftS = host.rememberS() + settings.maxFutureS() + settings.flushS();
-        List<Timeline.Run> runs = host.timeline().runs();
-        for (int i = runs.size() - 1; i >= 0; i--) {
-            long lastS = Math.min(timeS, runs.get(i).lastS());
-            long ticks = Math.max(0, lastS - runs.get(i).firstS() + 1);
-            if (ticks >= leftS) {
-                return lastS - leftS;
-            }
-            leftS -= ticks;
-        }
-        return 0;
+        long spanS = host.rememberS() + settings.maxFutureS() + settings.flushS();
+        return Math.max(0, host.timeline().ticksBeforeS(timeS, spanS));
     }
 }
