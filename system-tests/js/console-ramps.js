@@ -211,6 +211,7 @@ test("a new ramp shows no result of an earlier one, nor of empty windows", async
   await whileSending(() => sees("#differences", "v3 against v1"));
   await sees("#differences", "Identical");
   await command({ command: "rollback" });
+  await command({ command: "patch", version: "v2", like: "v1" }); // The guard has given it v1's code, which it may run only by choice.
   for (const version of ["v2", "v3"]) {
     await command({ command: "ramp_set", version, percent: 1, by: "buckets" });
     await sees("#differences", `${version} has not been compared with v1 in this ramp`);
