@@ -49,6 +49,9 @@ final class Operator {
     private int node;
     private volatile boolean definedMeters;
     private int subtleTried;
+    /** A run of the default length then has a slow candidate. It takes most of a minute, which a short run cannot spare. */
+    private final long slowDueAtMs = System.currentTimeMillis() + 70_000;
+
     private int twinsTried;
     private volatile long nextEpochS;
 
@@ -115,7 +118,8 @@ final class Operator {
                 .findAny();
         Optional<Status.Version> base = settledBase(status);
         if (found.isEmpty()) {
-            boolean wanted = base.isPresent() && (subtleTried == 0 || random.nextInt(4) == 0);
+            boolean slowIsDue = subtleTried == 1 && System.currentTimeMillis() > slowDueAtMs;
+            boolean wanted = base.isPresent() && (subtleTried == 0 || slowIsDue || random.nextInt(4) == 0);
             if (wanted) {
                 rampSubtle(SUBTLE + (status.versions().size() + 1) + "-" + ++subtleTried, scaleOf(base.orElseThrow()));
             }
