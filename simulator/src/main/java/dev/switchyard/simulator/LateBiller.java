@@ -1,8 +1,8 @@
 package dev.switchyard.simulator;
 
-import dev.switchyard.core.backfill.late.LateHost;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.EventReader;
+import dev.switchyard.server.late.LateHost;
 import dev.switchyard.simulator.check.ListedStayBillable;
 import dev.switchyard.simulator.check.Usage;
 import dev.switchyard.simulator.node.LateEventsNode;

@@ -1,10 +1,6 @@
 package dev.switchyard.server.partition;
 
 import dev.switchyard.core.backfill.late.IdentitySearch;
-import dev.switchyard.core.backfill.late.LateDesk;
-import dev.switchyard.core.backfill.late.LateHost;
-import dev.switchyard.core.backfill.late.LateSweep;
-import dev.switchyard.core.backfill.late.OldBackfills;
 import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.core.timeline.Timeline;
@@ -12,6 +8,10 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.server.ingest.refused.LateLists;
+import dev.switchyard.server.late.LateDesk;
+import dev.switchyard.server.late.LateHost;
+import dev.switchyard.server.late.LateSweep;
+import dev.switchyard.server.late.OldBackfills;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcRegistry;
 import java.time.Duration;
@@ -21,7 +21,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
-/** Runs {@link dev.switchyard.core.backfill.late} on a node. All backfills reach its leaders through here. */
+/** Runs {@link dev.switchyard.server.late} on a node. All backfills reach its leaders through here. */
 public final class LateEventsHost implements LateHost {
     private static final int METHOD = 125;
 

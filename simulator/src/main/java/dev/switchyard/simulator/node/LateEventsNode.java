@@ -1,10 +1,6 @@
 package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.backfill.late.IdentitySearch;
-import dev.switchyard.core.backfill.late.LateDesk;
-import dev.switchyard.core.backfill.late.LateHost;
-import dev.switchyard.core.backfill.late.LateSweep;
-import dev.switchyard.core.backfill.late.OldBackfills;
 import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.Intake;
@@ -20,6 +16,10 @@ import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.server.late.LateDesk;
+import dev.switchyard.server.late.LateHost;
+import dev.switchyard.server.late.LateSweep;
+import dev.switchyard.server.late.OldBackfills;
 import dev.switchyard.simulator.world.World;
 import dev.switchyard.transport.RpcException;
 import java.time.Duration;

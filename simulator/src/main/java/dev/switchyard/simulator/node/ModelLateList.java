@@ -1,11 +1,11 @@
 package dev.switchyard.simulator.node;
 
-import dev.switchyard.core.backfill.late.LateHost;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.refusal.ListCheck;
 import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.core.refusal.RefusalList;
 import dev.switchyard.protocol.EventReader;
+import dev.switchyard.server.late.LateHost;
 import dev.switchyard.simulator.world.ModelLog;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -3,6 +3,7 @@ package dev.switchyard.core.backfill.late;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.core.partition.CarriedIdentities;
 import dev.switchyard.core.partition.KeySeeds;
 import dev.switchyard.core.partition.LogWalk;
@@ -44,7 +45,7 @@ public final class IdentitySearch implements LoggedEvents {
         private final BitSet sieve = new BitSet();
 
         Wanted(IdentityKey under) {
-            Fingerprints all = OldEvent.fingerprints(events, under);
+            Fingerprints all = fingerprints(events, under);
             for (int i = 0; i < all.size(); i++) {
                 indexes.computeIfAbsent(new Print(all.high(i), (int) all.low(i)), print -> new ArrayList<>())
                         .add(i);
@@ -70,6 +71,12 @@ public final class IdentitySearch implements LoggedEvents {
         this.untilS = untilS;
         wanted = new Wanted(key);
         answer.setReachedS(fromS);
+    }
+
+    public static Fingerprints fingerprints(Bytes run, IdentityKey key) {
+        Fingerprints all = new Fingerprints();
+        new ScannedRun(key).scan(run, all);
+        return all;
     }
 
     public long fromS() {
@@ -143,7 +150,7 @@ public final class IdentitySearch implements LoggedEvents {
         answer.setKeptFromS(Math.max(fromS + 1, loggedS));
     }
 
-    LateMessages.SearchAnswer answer() {
+    public LateMessages.SearchAnswer answer() {
         found.stream().forEach(answer::addFound);
         return answer.setEnded(answer.getEnded() || isDone()).build();
     }

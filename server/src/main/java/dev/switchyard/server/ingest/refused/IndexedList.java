@@ -96,7 +96,7 @@ record IndexedList(RefusalReader records, RefusalIndex index, RefusalKeys keys, 
         return index.checkBefore(records.end());
     }
 
-    /** See {@link dev.switchyard.core.backfill.late.LateHost#lookUpInList}. */
+    /** See {@link dev.switchyard.server.late.LateHost#lookUpInList}. */
     long clearBeforeS(EventReader event) throws IOException {
         byte[] key = keys.of(event);
         long[] positions = index.positionsOf(RefusalKeys.rank(key));

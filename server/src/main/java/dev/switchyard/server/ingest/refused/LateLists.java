@@ -1,7 +1,5 @@
 package dev.switchyard.server.ingest.refused;
 
-import dev.switchyard.core.backfill.late.LateHost.ListPage;
-import dev.switchyard.core.backfill.late.LateHost.Listed;
 import dev.switchyard.core.refusal.ListCheck;
 import dev.switchyard.core.refusal.Refusal;
 import dev.switchyard.core.refusal.RefusalList;
@@ -9,12 +7,14 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
+import dev.switchyard.server.late.LateHost.ListPage;
+import dev.switchyard.server.late.LateHost.Listed;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** What the billing of old events needs of the late lists that this node leads. See {@link dev.switchyard.core.backfill.late.LateHost}. */
+/** What the billing of old events needs of the late lists that this node leads. See {@link dev.switchyard.server.late.LateHost}. */
 public final class LateLists {
     /** Their look-ups share the leader's thread with live events. */
     private static final int MOST_PAGE_EVENTS = 4_000;

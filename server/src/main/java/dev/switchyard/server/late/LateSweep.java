@@ -1,7 +1,5 @@
-package dev.switchyard.core.backfill.late;
+package dev.switchyard.server.late;
 
-import dev.switchyard.core.backfill.late.LateHost.ListPage;
-import dev.switchyard.core.backfill.late.LateHost.Listed;
 import dev.switchyard.core.backfill.late.LateMessages.CheckAnswer;
 import dev.switchyard.core.refusal.ListCheck;
 import dev.switchyard.core.refusal.Refusal;
@@ -13,6 +11,8 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
+import dev.switchyard.server.late.LateHost.ListPage;
+import dev.switchyard.server.late.LateHost.Listed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,8 @@
-package dev.switchyard.core.backfill.late;
+package dev.switchyard.server.late;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Message;
+import dev.switchyard.core.backfill.late.IdentitySearch;
 import dev.switchyard.core.backfill.late.LateMessages.CheckAnswer;
 import dev.switchyard.core.backfill.late.LateMessages.ListAnswer;
 import dev.switchyard.core.backfill.late.LateMessages.Question;

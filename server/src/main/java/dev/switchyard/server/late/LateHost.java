@@ -1,5 +1,6 @@
-package dev.switchyard.core.backfill.late;
+package dev.switchyard.server.late;
 
+import dev.switchyard.core.backfill.late.IdentitySearch;
 import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.refusal.ListCheck;
 import dev.switchyard.core.refusal.Refusal;

@@ -1,4 +1,4 @@
-package dev.switchyard.core.backfill.late;
+package dev.switchyard.server.late;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;

@@ -1,8 +1,8 @@
-package dev.switchyard.core.backfill.late;
+package dev.switchyard.server.late;
 
+import dev.switchyard.core.backfill.late.IdentitySearch;
 import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
-import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.core.partition.Vouchers;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
@@ -19,7 +19,7 @@ import java.util.function.IntPredicate;
  */
 record OldEvent(int index, Vouchers.Key key, Bytes bytes) {
     static List<OldEvent> of(Bytes run, IdentityKey key, IntPredicate wanted) {
-        Fingerprints all = fingerprints(run, key);
+        Fingerprints all = IdentitySearch.fingerprints(run, key);
         List<OldEvent> events = new ArrayList<>();
         EventReader event = new EventReader(run);
         for (int i = 0; event.next(); i++) {
@@ -31,12 +31,6 @@ record OldEvent(int index, Vouchers.Key key, Bytes bytes) {
             }
         }
         return events;
-    }
-
-    static Fingerprints fingerprints(Bytes run, IdentityKey key) {
-        Fingerprints all = new Fingerprints();
-        new ScannedRun(key).scan(run, all);
-        return all;
     }
 
     static Bytes run(List<OldEvent> events) {
