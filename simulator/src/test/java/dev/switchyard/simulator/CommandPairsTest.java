@@ -17,12 +17,12 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two commands overlap, and a leader dies. The outcome is that of the commands which did not exit 1, one after the other in a calm cluster. */
 class CommandPairsTest {
@@ -94,9 +94,11 @@ class CommandPairsTest {
         }
     }
 
-    @Test
-    void aPlainPatchDoesNotTakeOverTheRecomputeOfARollback() {
-        CommandScene scene = new CommandScene(1);
+    /** In only some runs does the patch's build load before the recompute has ended. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void aPlainPatchDoesNotTakeOverTheRecomputeOfARollback(long seed) {
+        CommandScene scene = new CommandScene(seed);
         CompletableFuture<Answer> rollback = scene.begin(Deed.ROLLBACK_RECOMPUTE);
         scene.bills.await(() -> scene.bills.control().config().ramp().step().percent() == 0);
 

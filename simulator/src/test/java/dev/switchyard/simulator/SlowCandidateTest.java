@@ -42,7 +42,7 @@ class SlowCandidateTest {
             script.world.runFor(10_000);
         }
         long startS = (nowS() / 60 + 1) * 60;
-        script.until(startS + 50);
+        script.until(startS + 50.0);
         script.accept(nowS(), 3);
         String slow = config().builds().get("v2").id();
         script.cluster.nodes.forEach(node -> node.slowBuilds.add(slow));

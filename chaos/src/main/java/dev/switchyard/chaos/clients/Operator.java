@@ -31,7 +31,7 @@ import java.util.TreeSet;
 final class Operator {
     private static final Duration TIMEOUT = Duration.ofSeconds(8);
     static final Duration STATUS_TIMEOUT = Duration.ofSeconds(1);
-    private static final long SLOW_AFTER_MS = 20_000;
+    private static final long SLOW_AFTER_MS = 30_000;
     private static final int MAX_VERSIONS = 3;
     private static final Set<Status.Phase> UNDER_WAY =
             Set.of(Status.Phase.MANUAL, Status.Phase.SHADOW, Status.Phase.RAMPING);
