@@ -37,11 +37,13 @@ final class PackedNumbers {
         in.skip(bytes(count, in.getByte()));
     }
 
-    /** Writes the first so many numbers of an array. Those of no numbers read as any number of zeros. */
-    static void write(Encoder out, int[] numbers, int count) {
+    /** Writes the first so many numbers of an array. Those of no numbers read as any number of zeros. Returns their width. */
+    static int write(Encoder out, int[] numbers, int count) {
         int least = count == 0 ? 0 : numbers[0];
         int most = least;
-        for (int row = 0; row < count; row++) {
+        // The JDK compares with vectors, and many columns are constant.
+        int first = count == 0 ? -1 : Arrays.mismatch(numbers, 0, count - 1, numbers, 1, count);
+        for (int row = first < 0 ? count : first; row < count; row++) {
             least = Math.min(least, numbers[row]);
             most = Math.max(most, numbers[row]);
         }
@@ -54,13 +56,25 @@ final class PackedNumbers {
             int start = out.size();
             pack(numbers, count, least, width, out.extend(bytes(count, width)), start);
         }
+        return width;
     }
 
     private static void pack(int[] numbers, int count, int least, int width, byte[] into, int start) {
         long word = 0;
         int at = start;
         int bits = 0;
-        for (int row = 1; row < count; row += 2) {
+        int row = 1;
+        for (; row + 2 < count && 2 * width <= WIDEST_IN_PAIRS; row += 4) {
+            long first = (numbers[row - 1] - least) | (numbers[row] - least) << width;
+            long second = (numbers[row + 1] - least) | (numbers[row + 2] - least) << width;
+            word |= (first | second << (2 * width)) << bits;
+            Encoder.putFixedAt(into, at, word);
+            bits += 4 * width;
+            at += bits >>> 3;
+            word >>>= bits & ~7;
+            bits &= 7;
+        }
+        for (; row < count; row += 2) {
             word |= ((numbers[row - 1] - least) | (long) (numbers[row] - least) << width) << bits;
             Encoder.putFixedAt(into, at, word);
             bits += 2 * width;
@@ -88,6 +102,11 @@ final class PackedNumbers {
 
     int getInt(int row) {
         return (int) get(row);
+    }
+
+    /** The same, and quicker for a column that mostly is constant. */
+    int getIntUnlessConstant(int row) {
+        return width == 0 ? (int) least : getInt(row);
     }
 
     /** The first so many, into an array from this place on. */

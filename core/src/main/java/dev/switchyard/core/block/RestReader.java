@@ -42,11 +42,11 @@ final class RestReader {
         stored = new StoredRests(in, count);
         array = in.array();
         valueStarts = new int[count + 1];
-        listedStarts = new int[count + 1];
-        valueStarts[0] = stored.values.offset();
-        for (int event = 0; event < count; event++) {
-            valueStarts[event + 1] = valueStarts[event] + stored.lengths.getInt(event);
-            listedStarts[event + 1] = listedStarts[event] + stored.listedFor(event);
+        listedStarts = stored.listedStarts();
+        stored.lengths.getAll(valueStarts, 1, count);
+        for (int event = 0, at = stored.values.offset(); event <= count; event++) {
+            at += valueStarts[event];
+            valueStarts[event] = at;
         }
     }
 
@@ -68,7 +68,7 @@ final class RestReader {
     }
 
     private void findPlaces(int event) {
-        places = stored.places.getInt(event);
+        places = stored.places.getIntUnlessConstant(event);
         if (places > placeStarts.length) {
             placePieces = Arrays.copyOf(placePieces, 2 * places);
             placeStarts = new int[2 * places];

@@ -1,5 +1,6 @@
 package dev.switchyard.core.block;
 
+import java.util.stream.IntStream;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -46,14 +47,24 @@ final class StoredRests {
         values = in.getBytes();
     }
 
-    /** How many of the event's pieces are listed. */
-    int listedFor(int event) {
+    /** For each event, how many pieces are listed for those before it. */
+    int[] listedStarts() {
+        int[] starts = new int[count + 1];
+        boolean alike = places.isConstant() && unusual.isConstant();
+        int each = listedFor(0);
+        for (int event = 0; event < count; event++) {
+            starts[event + 1] = starts[event] + (alike ? each : listedFor(event));
+        }
+        return starts;
+    }
+
+    private int listedFor(int event) {
         int all = places.getInt(event);
         return all - Integer.bitCount(usualBits(event) & ((1 << Math.min(all, USUAL_PLACES)) - 1));
     }
 
     private int usualBits(int event) {
-        return usualPlaces & ~unusual.getInt(event);
+        return usualPlaces & ~unusual.getIntUnlessConstant(event);
     }
 
     /**
@@ -89,7 +100,7 @@ final class StoredRests {
         void write(RestColumn rests, boolean toKeep, Encoder out) {
             int count = rests.count();
             numbers = numbers.length >= count ? numbers : new int[2 * count];
-            writeDifferences(rests.starts, count, out);
+            boolean alike = writeDifferences(rests.starts, count, out);
             writeDifferences(rests.values.starts, count, out);
             int usualPlaces = toKeep && count >= SAMPLES ? findUsual(rests) : 0;
             out.putVarint(usualPlaces);
@@ -98,18 +109,20 @@ final class StoredRests {
                 PackedNumbers.write(out.putVarint(rests.pieceCount()), rests.pieces, rests.pieceCount());
             } else {
                 Arrays.stream(usual).filter(piece -> piece >= 0).forEach(out::putVarint);
-                int listedCount = leaveOutUsual(rests, usualPlaces);
+                listed = listed.length >= rests.pieceCount() ? listed : new int[rests.pieces.length];
+                int listedCount = alike && areAllUsual(rests) ? leaveOutPlaces(rests) : leaveOutUsual(rests, usualPlaces);
                 PackedNumbers.write(out, numbers, count);
                 PackedNumbers.write(out.putVarint(listedCount), listed, listedCount);
             }
             rests.values.write(out, count);
         }
 
-        private void writeDifferences(int[] starts, int count, Encoder out) {
+        /** Returns whether all are the same. */
+        private boolean writeDifferences(int[] starts, int count, Encoder out) {
             for (int event = 0; event < count; event++) {
                 numbers[event] = starts[event + 1] - starts[event];
             }
-            PackedNumbers.write(out, numbers, count);
+            return PackedNumbers.write(out, numbers, count) == 0;
         }
 
         private int findUsual(RestColumn rests) {
@@ -130,9 +143,35 @@ final class StoredRests {
             return found;
         }
 
+        /** For events that all have as many places. A loop for each place is quicker than one for each event. */
+        private boolean areAllUsual(RestColumn rests) {
+            int places = rests.starts[1];
+            int difference = 0;
+            for (int place = 0; place < Math.min(places, USUAL_PLACES); place++) {
+                for (int event = 0, piece = usual[place]; piece >= 0 && event < rests.count(); event++) {
+                    difference |= rests.pieces[event * places + place] ^ piece;
+                }
+            }
+            return difference == 0;
+        }
+
+        /** As {@link #leaveOutUsual}, where {@link #areAllUsual}. */
+        private int leaveOutPlaces(RestColumn rests) {
+            int places = rests.starts[1];
+            int[] kept = IntStream.range(0, places)
+                    .filter(place -> usual[Math.min(place, USUAL_PLACES)] < 0)
+                    .toArray();
+            for (int i = 0; i < kept.length; i++) {
+                for (int event = 0, place = kept[i]; event < rests.count(); event++) {
+                    listed[event * kept.length + i] = rests.pieces[event * places + place];
+                }
+            }
+            Arrays.fill(numbers, 0, rests.count(), 0);
+            return rests.count() * kept.length;
+        }
+
         /** Returns how many pieces are left. */
         private int leaveOutUsual(RestColumn rests, int usualPlaces) {
-            listed = listed.length >= rests.pieceCount() ? listed : new int[rests.pieces.length];
             int[] pieces = rests.pieces;
             int left = 0;
             for (int event = 0, at = 0; event < rests.count(); event++) {

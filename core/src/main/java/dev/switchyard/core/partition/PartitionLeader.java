@@ -33,7 +33,7 @@ public final class PartitionLeader {
     /** The log's limit for an entry. A run is taken to fit in three times its length. */
     private static final int MAX_BATCH_BYTES = 4 * 1024 * 1024;
 
-    /** A batch's fingerprints travel beside it, so that followers need not hash. */
+    /** See {@link #hintsWhile}. */
     private static final int MAX_HINT_BYTES = 1024 * 1024;
 
     private static final int MAX_UNAPPLIED_BYTES = 6 * 1024 * 1024;
@@ -71,6 +71,7 @@ public final class PartitionLeader {
     private long roomBytes = Long.MAX_VALUE;
     private long fullBatchBytes = FULL_BATCH_BYTES;
     private BooleanSupplier disksFull = () -> false;
+    private BooleanSupplier hints = () -> true;
     private final ByteRate rate = new ByteRate();
     private final BatchTimer timer = new BatchTimer();
     private final BufferUse buffers = new BufferUse();
@@ -215,6 +216,15 @@ public final class PartitionLeader {
         return this;
     }
 
+    /**
+     * While this holds, a batch's fingerprints travel beside it. That spares each follower 60 ns of hashing for an event, and costs
+     * half as many bytes again. See journal/blocks-from-the-gateway.md.
+     */
+    public PartitionLeader hintsWhile(BooleanSupplier bytesAreCheap) {
+        hints = bytesAreCheap;
+        return this;
+    }
+
     /** For a small heap. A batch may pass it by a run. */
     public PartitionLeader withBatchesUpTo(long bytes) {
         fullBatchBytes = Math.min(FULL_BATCH_BYTES, bytes);
@@ -318,7 +328,7 @@ public final class PartitionLeader {
             spareLists.clear();
             draft = new Draft(draft.number, new Fingerprints());
         }
-        log.append(entry, full.fingerprints.toBytes(MAX_HINT_BYTES), doubtOf(nonce));
+        log.append(entry, hints.getAsBoolean() ? full.fingerprints.toBytes(MAX_HINT_BYTES) : Bytes.EMPTY, doubtOf(nonce));
     }
 
     private void appendBarrier(long nowMs) {

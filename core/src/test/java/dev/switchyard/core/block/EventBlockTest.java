@@ -279,6 +279,22 @@ class EventBlockTest {
     }
 
     @Test
+    void oneEventAmongManyThatAreAlikeMayHaveAnotherPieceAtAnyPlaceOrOneMore() {
+        for (int odd = 0; odd < 22; odd++) {
+            List<Sample> written = new ArrayList<>();
+            for (int event = 0; event < 50; event++) {
+                List<String> members = new ArrayList<>();
+                for (int key = 0; key < (event == 31 && odd == 20 ? 21 : 20); key++) {
+                    String value = event == 31 && key == odd ? "0.5" : key % 7 == 3 ? "" + (event % 2 == 0) : "" + event;
+                    members.add("\"k" + key + "\":" + value);
+                }
+                written.add(withRest("{" + String.join(",", members) + "}"));
+            }
+            assertHolds(BlockReader.alone(block(writer, written, true, new Fingerprints())), written);
+        }
+    }
+
+    @Test
     void aJobMayKeepAndChangeTheDataOfAnEvent() {
         List<Sample> written =
                 List.of(withRest("{\"data\":{\"k\":1,\"l\":2}}"), withRest("{\"data\":{\"k\":3,\"l\":4}}"));

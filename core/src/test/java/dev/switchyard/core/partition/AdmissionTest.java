@@ -161,6 +161,14 @@ class AdmissionTest {
     }
 
     @Test
+    void whereBytesAreDearNoFingerprintsTravelAndFollowersRememberTheSame() {
+        leader.hintsWhile(() -> false);
+        judge(RandomEvents.encode(events.next(200, 50, 200)));
+        assertThat(atFollower.all).hasSize(200).isEqualTo(atLeader.all);
+        assertThat(atHinted.all).hasSize(200).doesNotContainAnyElementsOf(atLeader.all);
+    }
+
+    @Test
     void aDamagedRunIsJudgedOrMalformedAndNeverHarmsTheLog() {
         Random random = new Random(1);
         Map<Outcome, Integer> outcomes = new TreeMap<>();

@@ -1,5 +1,6 @@
 package dev.switchyard.server.partition;
 
+import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.Log;
 import dev.switchyard.core.feed.CommitLine;
 import dev.switchyard.core.feed.LaneFeeders;
@@ -62,7 +63,8 @@ final class Leadership implements CommitLine.Subscriber {
         leader = source.state()
                 .lead(partition, log, ThreadLocalRandom.current().nextLong())
                 .withBatchesUpTo(Replica.GATHERED_BYTES)
-                .disksFullWhile(() -> node.disk().isLow() || source.replica().followersLackRoom());
+                .disksFullWhile(() -> node.disk().isLow() || source.replica().followersLackRoom())
+                .hintsWhile(() -> Member.areInOneZone(node.link().members()));
         feeders = new LaneFeeders(partition, source, new NodeFeedHost(partition, node, leader::holdBack));
         backfills = new BackfillFeeder(partition, source, node, leader);
         lostEntries = new LostEntries(source, node);
