@@ -1,10 +1,10 @@
 package dev.switchyard.core.block;
 
-import java.util.stream.IntStream;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * A {@link RestColumn} as a block has it.
@@ -110,7 +110,8 @@ final class StoredRests {
             } else {
                 Arrays.stream(usual).filter(piece -> piece >= 0).forEach(out::putVarint);
                 listed = listed.length >= rests.pieceCount() ? listed : new int[rests.pieces.length];
-                int listedCount = alike && areAllUsual(rests) ? leaveOutPlaces(rests) : leaveOutUsual(rests, usualPlaces);
+                int listedCount =
+                        alike && areAllUsual(rests) ? leaveOutPlaces(rests) : leaveOutUsual(rests, usualPlaces);
                 PackedNumbers.write(out, numbers, count);
                 PackedNumbers.write(out.putVarint(listedCount), listed, listedCount);
             }

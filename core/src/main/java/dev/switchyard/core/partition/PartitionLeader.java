@@ -328,7 +328,8 @@ public final class PartitionLeader {
             spareLists.clear();
             draft = new Draft(draft.number, new Fingerprints());
         }
-        log.append(entry, hints.getAsBoolean() ? full.fingerprints.toBytes(MAX_HINT_BYTES) : Bytes.EMPTY, doubtOf(nonce));
+        log.append(
+                entry, hints.getAsBoolean() ? full.fingerprints.toBytes(MAX_HINT_BYTES) : Bytes.EMPTY, doubtOf(nonce));
     }
 
     private void appendBarrier(long nowMs) {

@@ -285,7 +285,8 @@ class EventBlockTest {
             for (int event = 0; event < 50; event++) {
                 List<String> members = new ArrayList<>();
                 for (int key = 0; key < (event == 31 && odd == 20 ? 21 : 20); key++) {
-                    String value = event == 31 && key == odd ? "0.5" : key % 7 == 3 ? "" + (event % 2 == 0) : "" + event;
+                    String value =
+                            event == 31 && key == odd ? "0.5" : key % 7 == 3 ? "" + (event % 2 == 0) : "" + event;
                     members.add("\"k" + key + "\":" + value);
                 }
                 written.add(withRest("{" + String.join(",", members) + "}"));

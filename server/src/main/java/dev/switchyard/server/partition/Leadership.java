@@ -1,7 +1,7 @@
 package dev.switchyard.server.partition;
 
-import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.Log;
+import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.feed.CommitLine;
 import dev.switchyard.core.feed.LaneFeeders;
 import dev.switchyard.core.ledger.Cursors;

@@ -1,7 +1,7 @@
 package dev.switchyard.core.control.cluster;
 
-import java.util.Objects;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A node. It listens on three ports: HTTP on {@code port}, Java clients on the next, and other nodes on the third. */
