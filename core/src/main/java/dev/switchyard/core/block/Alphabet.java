@@ -14,7 +14,7 @@ enum Alphabet {
     BASE_64(5, "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz-_");
 
     /** Every alphabet begins with this character. */
-    static final long ZEROS = Words.ONES * '0';
+    private static final long ZEROS = Words.ONES * '0';
 
     /** As it is stored. */
     final int code;
@@ -60,10 +60,16 @@ enum Alphabet {
 
     boolean hasAll(byte[] text, int from, int end) {
         int at = from;
-        while (at < end && characters.indexOf(text[at] & 0xFF) >= 0) {
-            at++;
+        while (at < end && packFirst(Words.at(text, at), Math.min(Long.BYTES, end - at)) >= 0) {
+            at += Long.BYTES;
         }
-        return at == end;
+        return at >= end;
+    }
+
+    /** As {@link #pack}, for so many of the characters. */
+    long packFirst(long word, int count) {
+        long mask = Words.firstBytes(count);
+        return pack((word & mask) | (ZEROS & ~mask));
     }
 
     /** The values of eight characters, the first lowest. Negative if one is not of this alphabet. */

@@ -142,8 +142,7 @@ final class IdForm {
             Encoder.putFixedAt(out, to, packed);
             all |= packed;
         }
-        long mask = Words.firstBytes(left);
-        long last = characters.pack((Words.at(id, from) & mask) | (Alphabet.ZEROS & ~mask));
+        long last = characters.packFirst(Words.at(id, from), left);
         Encoder.putFixedAt(out, to, last);
         return (all | last) >= 0;
     }

@@ -65,9 +65,9 @@ final class PackedNumbers {
         int bits = 0;
         int row = 1;
         for (; row + 2 < count && 2 * width <= WIDEST_IN_PAIRS; row += 4) {
-            long first = (numbers[row - 1] - least) | (numbers[row] - least) << width;
-            long second = (numbers[row + 1] - least) | (numbers[row + 2] - least) << width;
-            word |= (first | second << (2 * width)) << bits;
+            int first = (numbers[row - 1] - least) | (numbers[row] - least) << width;
+            int second = (numbers[row + 1] - least) | (numbers[row + 2] - least) << width;
+            word |= (first | (long) second << (2 * width)) << bits;
             Encoder.putFixedAt(into, at, word);
             bits += 4 * width;
             at += bits >>> 3;

@@ -3,6 +3,7 @@ package dev.switchyard.core.partition;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.block.RunPacker;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
@@ -60,6 +61,10 @@ public final class Rehearsal {
     private final IdentityLookup identities;
     private final long timeS;
     private final Encoder sample = new Encoder();
+
+    /** The same, as other nodes send it. */
+    private final Bytes packed;
+
     private Admission admission;
     private int runs;
 
@@ -93,15 +98,16 @@ public final class Rehearsal {
                     event.value(),
                     event.rest());
         }
+        packed = new RunPacker().pack(sample.bytes());
     }
 
     /** Returns the verdicts' codes. */
     public byte[] judge() {
         boolean resend = ++runs % RUNS_PER_RESEND == 0;
         Admission judging = resend ? admissionUnder(key) : admission;
+        Bytes run = runs % 3 == 0 ? sample.bytes() : packed;
         Draft draft = new Draft(0, new Fingerprints());
-        Verdicts verdicts =
-                judging.judge(sample.bytes(), null, timeS, timeS * 1000, Intake.LIVE, Verdict.TOO_LATE, null, draft);
+        Verdicts verdicts = judging.judge(run, null, timeS, timeS * 1000, Intake.LIVE, Verdict.TOO_LATE, null, draft);
         judging.takeBatch(0, 0, 0, 0, null, false);
 
         admission = resend ? admissionUnder(OTHER_KEY) : admission;

@@ -3,6 +3,7 @@ package dev.switchyard.server.partition;
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.block.PackedRun;
 import dev.switchyard.core.control.balance.FollowersOnly;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Heartbeat;
@@ -280,7 +281,8 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
         if (heldBytes.get() > maxHeldBytes) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED));
         }
-        int bytes = events.length();
+        // A log's load must not depend on how many of its runs come packed, or it would change with its leader's place.
+        int bytes = intake == Intake.LIVE ? PackedRun.weight(events) : events.length();
         heldBytes.addAndGet(bytes);
         long askedMs = Loop.nowMs();
         gauge.asked(partition, bytes);

@@ -23,7 +23,7 @@ final class RunHelpers {
 
     private static final int LEAST_CORES = 4;
 
-    /** A prepared run takes 1.5 MB at most, and a fifth of that for usual events. */
+    /** A prepared run takes about 4 MB at most, and a fifth of that for usual events. */
     private static final long HEAP_BYTES_PER_RUN = 32 << 20;
 
     private static final int MOST_RUNS = 512;
