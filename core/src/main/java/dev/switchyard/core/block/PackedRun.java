@@ -5,6 +5,7 @@ import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.EventReader;
 
 /**
  * A run as one node sends it to another, from {@link ClusterVersion#THIRD} on: an {@link EventBlock} that defines its own names. It
@@ -39,6 +40,18 @@ public final class PackedRun {
     /** The length of a run of either form as rows, by which limits count it. */
     public static int weight(Bytes run) {
         return isPacked(run) ? (int) Decoder.fixedAt(run.array(), run.offset()) : run.length();
+    }
+
+    /** How many events a run of either form has. */
+    public static int count(Bytes run) {
+        if (isPacked(run)) {
+            return new Decoder(blockOf(run).events()).getInt();
+        }
+        int count = 0;
+        for (EventReader event = new EventReader(run); event.next(); ) {
+            count++;
+        }
+        return count;
     }
 
     /** A run of either form as rows. It puts each event's text together again, so it is for what is seldom done. */

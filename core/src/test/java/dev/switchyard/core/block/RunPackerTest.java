@@ -25,6 +25,7 @@ class RunPackerTest {
             assertThat(PackedRun.isPacked(packed)).isTrue();
             assertThat(PackedRun.rows(packed).copy()).isEqualTo(rows.copy());
             assertThat(PackedRun.weight(packed)).isEqualTo(rows.length());
+            assertThat(List.of(PackedRun.count(packed), PackedRun.count(rows))).containsOnly(count);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.switchyard.server.archive;
 
 import dev.switchyard.core.archive.RelivedControl;
 import dev.switchyard.core.archive.RunTaken;
+import dev.switchyard.core.block.PackedRun;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.cluster.Charter;
@@ -10,7 +11,6 @@ import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
-import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.MalformedException;
@@ -77,7 +77,7 @@ public record RestoreRoutes(
     private Verdicts closed(Bytes run) {
         Map<Integer, String> details = new HashMap<>();
         try {
-            for (EventReader event = new EventReader(run); event.next(); ) {
+            for (int left = PackedRun.count(run); left > 0; left--) {
                 details.put(details.size(), CLOSED);
             }
         } catch (MalformedException e) {

@@ -3,6 +3,7 @@ package dev.switchyard.server.ingest;
 import dev.switchyard.core.block.PackedRun;
 import dev.switchyard.core.block.RunPacker;
 import dev.switchyard.protocol.ClusterVersion;
+import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.routing.Carrier;
 import dev.switchyard.routing.Run;
 import java.util.function.IntSupplier;
@@ -21,11 +22,19 @@ final class Packing {
     }
 
     Carrier around(Carrier carrier) {
-        return (address, runs) -> carrier.carry(
-                address,
-                clusterVersion.getAsInt() < ClusterVersion.THIRD
-                        ? runs
-                        : runs.stream().map(Packing::pack).toList());
+        return (address, runs) -> clusterVersion.getAsInt() < ClusterVersion.THIRD
+                ? carrier.carry(address, runs)
+                : carrier.carry(address, runs.stream().map(Packing::pack).toList()).stream()
+                        .map(answer -> answer.thenApply(Packing::withoutBlame))
+                        .toList();
+    }
+
+    /**
+     * The gateway has made the run of valid events, so if a node cannot read it, that is no fault of theirs. As malformed they would
+     * be refused as invalid, and their sender would drop them.
+     */
+    private static Verdicts withoutBlame(Verdicts verdicts) {
+        return verdicts.outcome() == Verdicts.Outcome.MALFORMED ? Verdicts.of(Verdicts.Outcome.IN_DOUBT) : verdicts;
     }
 
     private static Run pack(Run run) {

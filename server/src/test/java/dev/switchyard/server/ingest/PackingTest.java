@@ -6,6 +6,7 @@ import dev.switchyard.core.block.PackedRun;
 import dev.switchyard.core.block.RunPacker;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.ClusterVersion;
+import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
 import dev.switchyard.routing.Carrier;
@@ -39,6 +40,18 @@ class PackingTest {
         assertThat(sent.get(0).events()).isSameAs(ROWS);
         assertThat(sent.get(1).events().length()).isLessThan(ROWS.length() / 2);
         assertThat(PackedRun.rows(sent.get(1).events()).copy()).isEqualTo(ROWS.copy());
+    }
+
+    @Test
+    void theEventsOfABlockThatANodeCannotReadAreUnknownAndNeverInvalid() {
+        Carrier carrier = new Packing(() -> ClusterVersion.THIRD)
+                .around((address, runs) ->
+                        List.of(CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.MALFORMED))));
+        assertThat(carrier.carry("peer", List.of(new Run(0, ROWS)))
+                        .get(0)
+                        .join()
+                        .get(0))
+                .isEqualTo(Verdict.UNKNOWN);
     }
 
     @Test
