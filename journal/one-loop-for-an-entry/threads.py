@@ -5,6 +5,7 @@ Usage: threads.py 'COMMAND|BENCH OPTIONS|JVM OPTIONS' ...   such as './switchyar
 COMMAND gives the nodes, and this checkout the generator. Threads are shown as ms of CPU a second / wake-ups a second, for all
 nodes together and without compilers. With trials.patch and -Dtrial.turns, there is also a line for each kind of spell.
 With SYSCALLS=1, perf counts the nodes' system calls, which costs them some CPU.
+With ONE_CORE=N, each node and its workers get one core, from core N on.
 """
 import collections, glob, os, re, shutil, statistics, subprocess, sys, tempfile, time
 from concurrent.futures import ThreadPoolExecutor
@@ -60,8 +61,25 @@ def by_spell(nodes, turns, until_s):
             for turn in turns]
 
 
-def measure(folder, jvm, seconds):
-    nodes = [process for process in glob.glob("/proc/[0-9]*") if f"-Dfolder={folder}" in read(process + "/cmdline")]
+def nodes_in(folder):
+    return [process for process in glob.glob("/proc/[0-9]*") if f"-Dfolder={folder}" in read(process + "/cmdline")]
+
+
+def on_one_core(command, folder, core):
+    """A node picks its settings by the cores that it has at its start."""
+    with open(folder + "/on-one-core", "w") as script:
+        script.write(f'#!/bin/sh\n[ "$1" = up ] || exec {command} "$@"\nexec taskset -c {core} {command} "$@"\n')
+    os.chmod(script.name, 0o755)
+    return script.name
+
+
+def spread(nodes, first_core):
+    for core, node in enumerate(nodes, first_core):
+        for pid in [node[6:]] + [pid for task in glob.glob(node + "/task/*") for pid in read(task + "/children").split()]:
+            subprocess.run(["taskset", "-apc", str(core), pid], capture_output=True)
+
+
+def measure(nodes, jvm, seconds):
     lines, before, turns = [], look(nodes), re.search(r"trial.turns=(\S+)", jvm)
     if turns:
         return by_spell(nodes, ["all"] + turns[1].split(","), before[0] + seconds)
@@ -78,7 +96,8 @@ def measure(folder, jvm, seconds):
 def run(numbered):
     command, options, jvm = numbered[1].split("|")
     folder = tempfile.mkdtemp()
-    usual = {**USUAL, "--data": folder, "--nodes-of": os.path.abspath(command),
+    command, core = os.path.abspath(command), int(os.environ.get("ONE_CORE", -999)) + 3 * numbered[0]
+    usual = {**USUAL, "--data": folder, "--nodes-of": command if core < 0 else on_one_core(command, folder, core),
              "--port": str(int(os.environ.get("PORT", 13000)) + 100 * numbered[0])}
     options = options.split() + [word for pair in usual.items() if pair[0] not in options for word in pair]
     bench = subprocess.Popen([os.environ.get("GENERATOR", "./switchyard"), "bench"] + options, text=True,
@@ -86,9 +105,11 @@ def run(numbered):
                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
     lines = [numbered[1]]
     for line in bench.stdout:
-        if line.startswith("Measuring with two"):
-            lines += measure(folder, jvm, int(options[options.index("--seconds") + 1]) - 1)
-        elif re.match(r"two versions|ack  |read one|Every", line):
+        if line.startswith("Warming up") and core >= 0:
+            spread(nodes_in(folder), core)
+        elif line.startswith("Measuring with two"):
+            lines += measure(nodes_in(folder), jvm, int(options[options.index("--seconds") + 1]) - 1)
+        elif re.match(r"two versions|ack  |read one|The longest|Every", line):
             lines.append(" ".join(line.split()))
     lines += [f"FAILED: {line}"] if bench.wait() else []
     shutil.rmtree(folder)
