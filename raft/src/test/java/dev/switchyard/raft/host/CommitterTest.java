@@ -31,6 +31,19 @@ class CommitterTest {
     }
 
     @Test
+    void aMachineWithoutALoopHasItsEntriesCommittedThroughAFailover() throws IOException {
+        try (Hosts hosts = new Hosts(root)) {
+            ABC.forEach(name -> hosts.hindrances(name).hasLoop = false);
+            hosts.found().append(20, 100);
+            hosts.isolate(hosts.leader());
+            hosts.append(20, 100);
+            hosts.heal();
+
+            hosts.assertAllHeldBy(ABC);
+        }
+    }
+
+    @Test
     void entriesStillCommitWhileThatLoopIsStuck() throws IOException {
         try (Hosts hosts = new Hosts(root).found()) {
             CompletableFuture<Void> freed = new CompletableFuture<>();

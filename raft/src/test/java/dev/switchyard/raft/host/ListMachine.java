@@ -57,6 +57,7 @@ final class ListMachine implements Salvageable {
         /** Whether a snapshot's bulk, which is all zeros, is checked as if it had a checksum of its own. */
         volatile boolean checksBulk;
 
+        volatile boolean hasLoop = true;
         volatile byte bulkByte;
         volatile boolean needsSoundBulk;
         volatile boolean bearsDamage;
@@ -182,8 +183,8 @@ final class ListMachine implements Salvageable {
     }
 
     @Override
-    public Executor loop() {
-        return loop;
+    public @Nullable Executor loop() {
+        return hindrances.hasLoop ? loop : null;
     }
 
     @Override

@@ -30,9 +30,11 @@ class LogWriterTest {
 
     private final ReadOffsets offsets = new ReadOffsets();
 
+    private volatile boolean zerosAhead;
+
     private LogWriter writer() {
         return new LogWriter("test-log", new LogFolder(path), 300_000, new WriteWatch(), failures::add)
-                .withZerosAheadWhile(() -> true);
+                .withZerosAheadWhile(() -> zerosAhead);
     }
 
     private CompletableFuture<Void> append(LogWriter writer, long term, int bytes) {
@@ -70,9 +72,10 @@ class LogWriterTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3, 4})
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
     void filesHoldExactlyWhatWasAppendedAndNotCutThroughAnyRestarts(int seed) throws IOException {
         Random random = new Random(seed);
+        zerosAhead = seed > 4;
         long term = 1;
         for (int run = 0; run < 6; run++) {
             try (LogWriter writer = writer()) {
@@ -112,8 +115,10 @@ class LogWriterTest {
         assertThat(stored()).isEqualTo(model);
     }
 
-    @Test
-    void readsSeeEachDurableEntryWhileTheNextIsWritten() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsSeeEachDurableEntryWhileTheNextIsWritten(boolean withZeros) throws IOException {
+        zerosAhead = withZeros;
         try (LogWriter writer = writer()) {
             CompletableFuture<Void> durable = append(writer, 1, 700);
             LogFile open = new LogFile(path.resolve(LogFolder.openName(0)), 0, LogFile.OPEN);
