@@ -5,6 +5,7 @@ import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.feed.CommitLine;
 import dev.switchyard.core.feed.LaneFeeders;
 import dev.switchyard.core.ledger.Cursors;
+import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.partition.Deferred;
 import dev.switchyard.core.partition.IdentityLookup;
 import dev.switchyard.core.partition.Inquiry;
@@ -172,7 +173,7 @@ final class Leadership implements CommitLine.Subscriber {
         }
         long nowMs = Loop.nowMs();
         leader.limitUnapplied(UNAPPLIED_BYTES / Math.max(1, node.leading().get()));
-        long dueMs = leader.poll(node.timeline().get(), node.cadence(partition, wantedBeatMs()), nowMs);
+        long dueMs = leader.poll(node.timeline().get(), cadence(), nowMs);
         if (dueMs < timerAtMs) {
             if (timer != null) {
                 timer.cancel(false);
@@ -185,9 +186,14 @@ final class Leadership implements CommitLine.Subscriber {
         }
     }
 
-    /** No router calls more leaders than its beat has milliseconds. */
-    private long wantedBeatMs() {
-        return source.state().routing().logs(node.settings()) > Tempo.QUICK_MS ? Tempo.USUAL_MS : tempo.periodMs();
+    private Cadence cadence() {
+        int logs = source.state().routing().logs(node.settings());
+        // No router calls more leaders than its beat has milliseconds.
+        long wantedMs = logs > Tempo.QUICK_MS ? Tempo.USUAL_MS : tempo.periodMs();
+        var leaders = new EntryBudget.Leaders(
+                node.leading().get(), logs, node.link().members().size());
+        return EntryBudget.OF_THIS_NODE.cadence(
+                partition, leaders, wantedMs, node.timeline().wallZeroMs());
     }
 
     @Override

@@ -7,7 +7,6 @@ import dev.switchyard.core.block.PackedRun;
 import dev.switchyard.core.control.balance.FollowersOnly;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Heartbeat;
-import dev.switchyard.core.partition.Cadence;
 import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.ParkingRoom;
 import dev.switchyard.core.partition.PreparedRun;
@@ -25,7 +24,6 @@ import dev.switchyard.protocol.Widths;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.routing.PartitionIngress;
-import dev.switchyard.routing.Tempo;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.control.NewLogs;
@@ -75,13 +73,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
      * behind every other replica's entries.
      */
     private static final int LOOPS = Math.max(8, Math.min(16, CORES));
-    /** An entry costs as much as a few thousand events, so a node's leaders share a budget of entries a second. */
-    private static final long ENTRIES_PER_S =
-            Long.getLong("switchyard.entriesPerSecond", CORES < 4 ? 20L * CORES : Math.min(400, 25L * CORES));
 
-    private static final long MOST_LINGER_MS = Long.getLong("switchyard.mostLingerMs", 125);
-    private static final int LEADERS_FOR_TURNS = 16;
-    private static final int TURNS = 4;
     private static final long RECORDING_WAIT_MS = 2_000;
 
     private static final long LEDGER_WAIT_MS = 1_000;
@@ -114,20 +106,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
             WarmUp warmUp,
             WorkerWarmUp workerWarmUp,
             ParkingRoom parking,
-            JudgingTime judging) {
-        Cadence cadence(int partition, long wantedMs) {
-            long affordableMs = leading.get() * 1000L / ENTRIES_PER_S;
-            // Routers send on these beats.
-            long beatMs = affordableMs <= Tempo.QUICK_MS
-                    ? wantedMs
-                    : affordableMs <= Tempo.USUAL_MS
-                            ? Tempo.USUAL_MS
-                            : affordableMs <= 25 ? 25 : Math.max(50, affordableMs);
-            long lingerMs = Math.max(Tempo.LEAST_MS, Math.min(MOST_LINGER_MS, beatMs));
-            long turnMs = leading.get() < LEADERS_FOR_TURNS ? 0 : partition % TURNS * lingerMs / TURNS;
-            return new Cadence(lingerMs, timeline.wallZeroMs() + turnMs);
-        }
-    }
+            JudgingTime judging) {}
 
     private CompletableFuture<Void> dropping = CompletableFuture.completedFuture(null);
 
