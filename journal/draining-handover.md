@@ -20,3 +20,17 @@ Only the last was built. The handover waits at most 250 ms, and the leader takes
 | Draining | 28 | 0 | 4 | 313 |
 
 A handover is still not free: the new leader's code may be cold, and its first look-ups slow. On 48 machines, loads that were driven into overload still left a few thousand events in doubt.
+
+## Not waiting for beats
+
+A trace of handovers between warm two-core nodes, at 200,000 events/s, shows where the time goes. A log takes no events for 25 to 40 ms:
+
+| Step | ms |
+| --- | --- |
+| Draining | 0 to 7 |
+| Ratis stops the follower, saves its term, and starts an election's threads | 4 to 16 |
+| The vote | 3 to 6 |
+| The new leader starts its threads, and commits its first entry | 11 to 19 |
+| The log's barrier | 1 to 3 |
+
+That trace had a draining leader cut its last entry at once. A wait for the routers' beat came on top, of up to 25 ms on small machines, and is gone: for 120 ms after a log has turned events away, a router looks for its successor every 3 ms, and pauses for at most 10 ms between tries.

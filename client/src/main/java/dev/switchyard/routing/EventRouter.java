@@ -23,6 +23,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,8 @@ public final class EventRouter implements AutoCloseable {
     private static final long CUT_OFF_PATIENCE_MS = 300;
     /** A node that has just started may not know of a split yet. */
     private static final int LAYOUTS_TO_SHRINK = 3;
+
+    private static final long CHASE_EVERY_MS = 3;
 
     private final Leaders leaders;
     private final Carrier carrier;
@@ -51,6 +54,7 @@ public final class EventRouter implements AutoCloseable {
     /** Whether a round is set for the next beat. There is one for as long as any event is held. */
     private boolean beating;
 
+    private boolean chasing;
     private int smallerLayoutsInARow;
     private boolean closed;
 
@@ -211,24 +215,46 @@ public final class EventRouter implements AutoCloseable {
     }
 
     private void round() {
-        int nodes = 0;
-        int runs = 0;
-        try {
-            for (Map.Entry<String, List<Flight>> node : departures().entrySet()) {
-                Run.inRequests(
-                        node.getValue(), flight -> flight.chunk.run().length(), some -> send(node.getKey(), some));
-                nodes++;
-                runs += node.getValue().size();
+        Map<String, List<Flight>> sent = send(this::departures);
+        if (!sent.isEmpty()) {
+            synchronized (this) {
+                beat.called(
+                        sent.size(), sent.values().stream().mapToInt(List::size).sum());
             }
+        }
+    }
+
+    private Map<String, List<Flight>> send(Supplier<Map<String, List<Flight>>> departures) {
+        try {
+            Map<String, List<Flight>> byNode = departures.get();
+            byNode.forEach((node, flights) ->
+                    Run.inRequests(flights, flight -> flight.chunk.run().length(), some -> send(node, some)));
+            return byNode;
         } catch (RuntimeException bug) {
             giveUpOnAll(); // Nobody waits for ever.
             throw bug;
         }
-        if (nodes > 0) {
-            synchronized (this) {
-                beat.called(nodes, runs);
-            }
+    }
+
+    /** A handover takes less than a beat, so what its leader has turned away waits for none. */
+    private void chaseSoon() {
+        if (!chasing) {
+            chasing = true;
+            loop.schedule(TaskLoop.guarded(() -> send(this::chasers)), CHASE_EVERY_MS, TimeUnit.MILLISECONDS);
         }
+    }
+
+    private synchronized Map<String, List<Flight>> chasers() {
+        long nowMs = Loops.nowMs();
+        List<LogQueue> turnedAway = queues.stream()
+                .limit(partitioner.logs())
+                .filter(queue -> queue.awaitsSuccessor(nowMs))
+                .toList();
+        chasing = false;
+        if (!turnedAway.isEmpty()) {
+            chaseSoon();
+        }
+        return advance(turnedAway, nowMs);
     }
 
     private synchronized Map<String, List<Flight>> departures() {
@@ -240,11 +266,14 @@ public final class EventRouter implements AutoCloseable {
         if (senderWaits.getAsBoolean()) {
             shedStalled(nowMs);
         }
+        return advance(queues, nowMs);
+    }
+
+    private Map<String, List<Flight>> advance(List<LogQueue> some, long nowMs) {
         Map<String, List<Flight>> byNode = new HashMap<>();
         Consumer<Flight> gather = flight -> byNode.computeIfAbsent(flight.address, unused -> new ArrayList<>())
                 .add(flight);
-        for (LogQueue queue : queues) {
-
+        for (LogQueue queue : some) {
             if (!queue.intake.isIdle()) {
                 if (cutOff.getAsBoolean()) {
                     queue.giveUpOnOlder(nowMs - CUT_OFF_PATIENCE_MS, Setback.NO_LEADER);
@@ -295,6 +324,9 @@ public final class EventRouter implements AutoCloseable {
             flight.queue.answered(flight, verdicts, Loops.nowMs());
         } else {
             flight.queue.failed(flight, Setback.of(Failures.of(failure)), Loops.nowMs());
+        }
+        if (flight.queue.awaitsSuccessor(Loops.nowMs())) {
+            chaseSoon();
         }
     }
 }

@@ -34,6 +34,11 @@ final class LogQueue {
     /** A node that has just started may not know a good token yet. */
     private static final long DENIED_PATIENCE_MS = 5_000;
 
+    /** A log that takes nothing for longer is not in a planned handover. */
+    private static final long HANDOVER_MS = 120;
+
+    private static final long NEVER = Long.MAX_VALUE;
+
     final GroupId group;
     final Intake intake;
     final LogProgress progress = new LogProgress();
@@ -52,6 +57,10 @@ final class LogQueue {
     private long leaderSinceMs;
     private long pauseMs;
     private long pausedUntilMs;
+
+    /** When it was first turned away since its last verdict. */
+    private long turnedAwayMs = NEVER;
+
     private Setback lastSetback = Setback.NO_LEADER;
 
     /** One attempt. Each is equal only to itself, so the answer to an abandoned one is ignored. */
@@ -130,10 +139,15 @@ final class LogQueue {
             return;
         }
         lastSetback = setback;
+        if (setback.kind() == Setback.Kind.NOT_TAKEN) {
+            turnedAwayMs = Math.min(turnedAwayMs, nowMs);
+        }
         pauseMs = resends(setback) ? pauseMs : 0;
         // Where the refusal is passed on instead, a pause would only make the next one slow.
         if (resends(setback) && flight.address.equals(leader) && nowMs >= pausedUntilMs) {
-            long longestMs = setback.kind() == Setback.Kind.NOT_TAKEN ? MAX_LEADERLESS_PAUSE_MS : MAX_PAUSE_MS;
+            long longestMs = setback.kind() != Setback.Kind.NOT_TAKEN
+                    ? MAX_PAUSE_MS
+                    : mayBeHandingOver(nowMs) ? FIRST_PAUSE_MS : MAX_LEADERLESS_PAUSE_MS;
             pauseMs = Math.min(longestMs, Math.max(FIRST_PAUSE_MS, 2 * pauseMs));
             pausedUntilMs = nowMs + ThreadLocalRandom.current().nextLong(pauseMs / 2, pauseMs + 1);
         }
@@ -141,6 +155,15 @@ final class LogQueue {
         if (setback.kind() == Setback.Kind.DENIED) {
             giveUpOnWaiting(nowMs - DENIED_PATIENCE_MS, setback);
         }
+    }
+
+    /** Whether it holds events that a leader has only just turned away. */
+    boolean awaitsSuccessor(long nowMs) {
+        return !again.isEmpty() && mayBeHandingOver(nowMs);
+    }
+
+    private boolean mayBeHandingOver(long nowMs) {
+        return turnedAwayMs != NEVER && nowMs - turnedAwayMs < HANDOVER_MS;
     }
 
     /** Lets go of a chunk that its log did not look at, having split. Returns false if the attempt was given up. */
@@ -255,6 +278,7 @@ final class LogQueue {
             return;
         }
         progress.judged(nowMs);
+        turnedAwayMs = NEVER;
         pauseMs = 0;
         // If events run out of time behind a leader that answers, it cannot keep up.
         lastSetback = Setback.OVERLOADED;

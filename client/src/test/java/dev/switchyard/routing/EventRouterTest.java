@@ -24,8 +24,13 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -90,6 +95,29 @@ class EventRouterTest {
             assertThat(router.submit(EVENT, 1, Map.of()).join().verdict(0)).isEqualTo(Verdict.UNKNOWN);
             broken.set(false);
             assertThat(router.submit(EVENT, 1, Map.of()).join().verdict(0)).isEqualTo(Verdict.ACCEPTED);
+        }
+    }
+
+    @Test
+    @Timeout(30)
+    void whatALeaderTurnsAwayGoesToItsSuccessorWithoutWaitingForABeat() throws Exception {
+        // Only beats are set in microseconds, and this loop drops them.
+        ScheduledExecutorService beatless = new ScheduledThreadPoolExecutor(1) {
+            @Override
+            public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+                return super.schedule(unit == TimeUnit.MICROSECONDS ? () -> {} : task, delay, unit);
+            }
+        };
+        AtomicReference<String> leader = new AtomicReference<>("old:1");
+        Verdicts accepted = new Verdicts(Verdicts.Outcome.JUDGED, 1, new byte[] {Verdict.ACCEPTED.code()});
+        Carrier carrier = (address, runs) -> List.of(CompletableFuture.completedFuture(
+                leader.getAndSet("new:1").equals("old:1") ? Verdicts.of(Verdicts.Outcome.NOT_LEADER) : accepted));
+        RoutingPolicy policy = RoutingPolicy.forGateway(Duration.ofHours(1), 1 << 20);
+        try (EventRouter router =
+                new EventRouter(new Partitioner(1, 1, 1), group -> leader.get(), carrier, policy, beatless)) {
+            assertThat(router.submit(EVENT, 1, Map.of()).get().verdict(0)).isEqualTo(Verdict.ACCEPTED);
+        } finally {
+            beatless.shutdownNow();
         }
     }
 

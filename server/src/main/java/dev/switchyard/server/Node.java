@@ -12,6 +12,7 @@ import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.host.RatisHost;
 import dev.switchyard.server.api.HttpApi;
 import dev.switchyard.server.api.TrailedRoutes;
+import dev.switchyard.server.api.events.Sampler;
 import dev.switchyard.server.api.reads.AdjustedRowsRoute;
 import dev.switchyard.server.api.reads.AdjustmentsRoute;
 import dev.switchyard.server.api.reads.AmbiguousKeys;
@@ -183,14 +184,14 @@ public final class Node implements AutoCloseable {
                 keep(new ControlPlane(config, rpc, peerPort, caller, ledger, wall::millis, workers::reports, vitals));
         toPeers.requireVersion(control::knownVersion);
         peerPort.requireVersion(control::knownVersion);
-        BooleanSupplier hasDetours = () -> control.knownVersion().orElse(0) >= ClusterVersion.THIRD;
-        detours.start(peerNetwork.loops().next(), hasDetours);
-        Forwarder forwarder = new Forwarder(control::members, hasDetours);
+        BooleanSupplier atThirdVersion = () -> control.knownVersion().orElse(0) >= ClusterVersion.THIRD;
+        detours.start(peerNetwork.loops().next(), atThirdVersion);
+        Forwarder forwarder = new Forwarder(control::members, atThirdVersion);
         forwarder.servePeers(peerPort, toPeers);
         ClientReach clientReach = new ClientReach();
         OwnCpu ownCpu = new OwnCpu();
         keep(new Loop("complaints")).every(1000, () -> {
-            if (hasDetours.getAsBoolean()) {
+            if (atThirdVersion.getAsBoolean()) {
                 var now = new Complainant.Circumstances(
                         detours.taken().keySet(), clientReach.mostDetour(), ownCpu.look());
                 complainant.complain(now, control::members, caller);
@@ -351,10 +352,16 @@ public final class Node implements AutoCloseable {
                 control.archiveProgress()))::look);
         routes.addAll(new AdjustedRowsRoute(ledger, settings).routes(reads));
         routes.replaceAll(new TrailedRoutes(control::note, Loop::nowMs)::around);
-        keep(new HttpApi(senders, tls == null ? null : tls.server(), services, routes))
-                .listen(config.bindHost(), port, connections);
+        HttpApi api = keep(new HttpApi(senders, tls == null ? null : tls.server(), services, routes));
+        peerPort.register(Sampler.METHOD, api.sampler());
+        warmUp.include(api.warmUp()::isRunning);
+        if (atThirdVersion.getAsBoolean()) {
+            api.warmUp().start(rpc, control, config.self(), settings);
+        }
+        api.listen(config.bindHost(), port, connections);
         // Last, so that it comes first: meanwhile the node still answers what it has begun.
         parts.push(host::handOverLeaders);
+        parts.push(control::handOverLeaders);
     }
 
     private void lock(Path data) throws IOException {

@@ -20,7 +20,11 @@ final class StatusText {
     static String full(Status status) {
         Settings settings = status.settings();
         Status.Ramp ramp = status.ramp();
-        return headline(status.logTime().toString(), status.epoch(), status.caughtUp())
+        return headline(
+                        status.logTime().toString(),
+                        status.epoch(),
+                        status.caughtUp(),
+                        status.nodes().stream().anyMatch(Status.Node::warmingUp))
                 + (status.epoch() == 0 ? "" : identities(status) + archive(status))
                 + "Release %s, cluster version %d. Windows %s, lateness %s, grace %s, %s.\n\n"
                         .formatted(
@@ -87,16 +91,21 @@ final class StatusText {
         return headline(
                         status.path("log_time").asText(),
                         status.path("epoch").asLong(),
-                        status.path("caught_up").asBoolean())
+                        status.path("caught_up").asBoolean(),
+                        false)
                 + "\n" + table;
     }
 
-    private static String headline(String logTime, long epoch, boolean caughtUp) {
+    private static String headline(String logTime, long epoch, boolean caughtUp, boolean warmingUp) {
         if (epoch == 0) {
             return "This node has not seen the cluster start yet.\n";
         }
         return "Log time " + logTime + ", epoch " + epoch + ". "
-                + (caughtUp ? "Every replica is current.\n" : "Some replicas are NOT current: restart no node.\n");
+                + (caughtUp
+                        ? "Every replica is current.\n"
+                        : warmingUp
+                                ? "A node is NOT yet doing its share after its start: restart no node.\n"
+                                : "Some replicas are NOT current: restart no node.\n");
     }
 
     static String versions(Status status) {
@@ -135,7 +144,8 @@ final class StatusText {
                             + (node.draining() ? ", draining" : "")
                             + (node.diskLow() ? ", disk low" : "")
                             + (node.memoryLow() ? ", memory low" : "")
-                            + (node.slow() ? ", slow" : ""),
+                            + (node.slow() ? ", slow" : "")
+                            + (node.warmingUp() ? ", warming up" : ""),
                     node.host() + ":" + node.port(),
                     node.zone(),
                     node.release(),

@@ -55,7 +55,7 @@ public final class UpgradeCommand extends CommandGroup {
                         + " Until then, any node can go back.";
             }
             return "Not done: " + objection + "."
-                    + (status.caughtUp() ? "" : " Some replicas are NOT current, so restart no running node yet.");
+                    + (status.caughtUp() ? "" : " The cluster has NOT caught up, so restart no running node yet.");
         }
     }
 

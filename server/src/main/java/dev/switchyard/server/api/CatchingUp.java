@@ -33,7 +33,11 @@ final class CatchingUp {
                 .or(() -> status.groups().stream()
                         .filter(this::awaitsThisNode)
                         .findFirst()
-                        .map(group -> "this node's replica of " + group.group() + " is not current"));
+                        .map(group -> "this node's replica of " + group.group() + " is not current"))
+                .or(() -> status.nodes().stream()
+                        .filter(each -> each.name().equals(node) && each.warmingUp())
+                        .findAny()
+                        .map(own -> "this node is warming up, or has yet to get its leaders back"));
     }
 
     private boolean awaitsThisNode(Status.Group group) {

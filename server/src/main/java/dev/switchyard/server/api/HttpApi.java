@@ -3,7 +3,9 @@ package dev.switchyard.server.api;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.api.events.EventsRoute;
+import dev.switchyard.server.api.events.GatewayWarmUp;
 import dev.switchyard.server.api.events.NodeNames;
+import dev.switchyard.server.api.events.Sampler;
 import dev.switchyard.server.api.reads.FeedCursors;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.api.reads.UsageRoute;
@@ -38,6 +40,8 @@ public final class HttpApi implements AutoCloseable {
     // Apart from the renderers, so that reads go on while ingest is overloaded. A connection queues at most one task.
     private final ExecutorService decoders = Pools.start("http-decode");
     private final List<Route> routes = new ArrayList<>();
+    private final Sampler sampler = new Sampler();
+    private final GatewayWarmUp warmUp = new GatewayWarmUp();
     private final HttpPort port;
 
     /** The parts of a node that the API speaks for. */
@@ -66,7 +70,7 @@ public final class HttpApi implements AutoCloseable {
 
     HttpApi(SenderLoops loops, @Nullable SslContext tls, Services node, List<Route> moreRoutes, HttpLimits limits) {
         Readers renderers = node.reads().renderers();
-        routes.add(new EventsRoute(
+        routes.add(sampler.around(new EventsRoute(
                         node.settings(),
                         node.gateway(),
                         node.turnstile(),
@@ -76,7 +80,7 @@ public final class HttpApi implements AutoCloseable {
                         node.memory(),
                         limits,
                         decoders)
-                .route());
+                .route()));
         routes.add(new UndecodableRoute(node).route());
         routes.addAll(new WindowRoutes(node.ledger(), node.settings(), renderers, node.reads()).routes());
         routes.addAll(new UsageRoute(node.settings(), node.ledger(), node.reads(), node.link()::timeline).routes());
@@ -84,7 +88,7 @@ public final class HttpApi implements AutoCloseable {
         KnownTenants tenants = new KnownTenants(
                 node.ledger(), node.settings(), () -> node.link().timeline().timeS());
         routes.addAll(new ControlRoutes(node.control(), tenants, node.keyCheck(), renderers.prompt()).routes());
-        routes.addAll(new MonitoringRoutes(node, renderers.prompt()).routes());
+        routes.addAll(new MonitoringRoutes(node, warmUp::isRunning, renderers.prompt()).routes());
         routes.addAll(
                 new DestinationRoutes(node.control()::status, node.link()::timeline, renderers.prompt()).routes());
         routes.addAll(StaticRoutes.routes());
@@ -103,12 +107,22 @@ public final class HttpApi implements AutoCloseable {
         return port.listen(host, portNumber, shared);
     }
 
+    /** For the peer port. */
+    public Sampler sampler() {
+        return sampler;
+    }
+
+    public GatewayWarmUp warmUp() {
+        return warmUp;
+    }
+
     List<Route> routes() {
         return List.copyOf(routes);
     }
 
     @Override
     public void close() {
+        warmUp.close();
         port.close();
         decoders.shutdownNow();
     }

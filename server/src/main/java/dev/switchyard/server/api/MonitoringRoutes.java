@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 
 /** For process supervisors, load balancers and Prometheus. */
 final class MonitoringRoutes {
@@ -23,13 +24,15 @@ final class MonitoringRoutes {
     private static final Duration SCRAPE_PATIENCE = Duration.ofSeconds(3);
 
     private final HttpApi.Services node;
+    private final BooleanSupplier warmingUp;
     private final Executor renderers;
     private final CatchingUp catchingUp;
     private volatile Tick lastTick = new Tick(0, 0);
 
     private record Tick(long logTimeS, long seenAtNs) {}
 
-    MonitoringRoutes(HttpApi.Services node, Executor renderers) {
+    MonitoringRoutes(HttpApi.Services node, BooleanSupplier warmingUp, Executor renderers) {
+        this.warmingUp = warmingUp;
         this.node = node;
         this.renderers = renderers;
         catchingUp = new CatchingUp(node.name(), node.control()::status);
@@ -54,11 +57,14 @@ final class MonitoringRoutes {
         }
     }
 
-    /** A node that stalls still serves whoever comes, but its senders would do better elsewhere. */
+    /** A node that stalls or is cold still serves whoever comes, but its senders would do better elsewhere. */
     private Response forBalancers() {
         Response ready = readiness();
         if (node.link().isSaidToStall()) {
             throw new Problem(503, "this node keeps stalling, so others will answer sooner; see `switchyard status`");
+        }
+        if (warmingUp.getAsBoolean()) {
+            throw new Problem(503, "this node is warming up, so others will answer sooner");
         }
         return ready;
     }

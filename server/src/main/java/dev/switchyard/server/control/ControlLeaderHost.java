@@ -153,6 +153,11 @@ final class ControlLeaderHost {
         });
     }
 
+    CompletableFuture<Bytes> successors(Bytes body) {
+        String node = Methods.unpack(body, String.class);
+        return serve(reply -> reply.complete(Methods.pack(leader.successors(node, Loops.nowMs()))));
+    }
+
     CompletableFuture<Bytes> revision() {
         return serve(reply -> reply.complete(Methods.pack(state.config().revision())));
     }

@@ -9,6 +9,7 @@ import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.TrailEntry;
+import dev.switchyard.core.control.balance.ReplicaInstruction;
 import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.NodeReports;
@@ -67,6 +68,8 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(4);
     private static final Duration LEADERLESS_STATUS_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration REVISION_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration SUCCESSORS_TIMEOUT = Duration.ofMillis(300);
+    private static final long HANDOVER_TIMEOUT_MS = 1_000;
     private static final long REJOIN_EVERY_MS = 500;
     private static final long NEW_LOGS_EVERY_MS = 50;
 
@@ -423,6 +426,19 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         return jars.put(jar);
     }
 
+    /** Before a stop. It waits only a moment, since the others may be stopping too, and leaves what it could not hand over. */
+    public void handOverLeaders() {
+        if (knownVersion().orElse(0) >= ClusterVersion.THIRD
+                && steward.replicas().values().stream()
+                        .anyMatch(each -> each.status().leading())) {
+            ask(Methods.SUCCESSORS, SUCCESSORS_TIMEOUT, config.self().name(), ReplicaInstruction[].class)
+                    .thenCompose(errands -> steward.run(List.of(errands)))
+                    .orTimeout(HANDOVER_TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                    .exceptionally(unanswered -> null)
+                    .join();
+        }
+    }
+
     @Override
     public void close() {
         poller.close();
@@ -477,6 +493,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
                         .thenApply(Methods::pack));
         peers.register(Methods.POLL, charter.guard(body -> term().poll(body)));
         peers.register(Methods.COMPLAIN, body -> term().complain(body));
+        peers.register(Methods.SUCCESSORS, body -> term().successors(body));
         peers.register(Methods.EXECUTE, body -> term().execute(body));
         peers.register(Methods.REVISION, body -> term().revision());
         peers.register(Methods.STATUS, body -> term().status());

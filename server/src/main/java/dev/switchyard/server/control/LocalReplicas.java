@@ -14,6 +14,7 @@ import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.runtime.BootFolder;
 import dev.switchyard.storage.identity.DiskIdentityStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -173,21 +174,25 @@ final class LocalReplicas {
                                 member.peerAddress().equals(config.self().peerAddress()));
     }
 
-    void run(List<ReplicaInstruction> errands) {
+    /** Completes once all have ended, in whatever way. */
+    CompletableFuture<Void> run(List<ReplicaInstruction> errands) {
+        List<CompletableFuture<?>> begun = new ArrayList<>();
         for (ReplicaInstruction errand : errands) {
             Replica replica = replicas().get(errand.group());
             if (replica != null && replica.status().leading() && busy.add(errand.group())) {
                 CompletableFuture<Void> done = errand.moveTo() != null
                         ? replica.moveTo(errand.moveTo())
                         : handOver(replica, errand.group(), Objects.requireNonNull(errand.handOverTo()));
-                done.whenComplete((nothing, failure) -> {
-                    busy.remove(errand.group());
-                    if (failure != null) {
-                        LOG.debug("{} failed; control will ask again if it still wants it", errand, failure);
-                    }
-                });
+                begun.add(done.whenComplete((nothing, failure) -> {
+                            busy.remove(errand.group());
+                            if (failure != null) {
+                                LOG.debug("{} failed; control will ask again if it still wants it", errand, failure);
+                            }
+                        })
+                        .exceptionally(failure -> null));
             }
         }
+        return CompletableFuture.allOf(begun.toArray(CompletableFuture<?>[]::new));
     }
 
     /** The log tells such a change of leader from an election. */

@@ -1,6 +1,7 @@
 package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.balance.Ailments;
+import dev.switchyard.core.control.balance.Returns;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.control.leader.Status;
@@ -41,6 +42,7 @@ final class LocalStatus {
                                 view.roster(),
                                 census,
                                 new Ailments(),
+                                new Returns(),
                                 null,
                                 own.wallMs() - askedMs,
                                 null,

@@ -28,6 +28,9 @@ final class Methods {
     /** To the leader: a node's {@code Complaints}, as Protobuf alone. */
     static final int COMPLAIN = 35;
 
+    /** To the leader: the name of a node that is stopping, answered with its handovers. */
+    static final int SUCCESSORS = 36;
+
     /** To a founder: the caller's address, since one with an empty disk knows only the other founders. */
     static final int KNOCK = 38;
     /** To a founder: whether it has ever been in the cluster. */

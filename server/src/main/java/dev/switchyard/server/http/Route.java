@@ -62,7 +62,7 @@ public record Route(
         return new Route(method, path, access, List.of(names), maxBodyBytes, bodies, handler);
     }
 
-    Route withHandler(Handler other) {
+    public Route withHandler(Handler other) {
         return new Route(method, path, access, query, maxBodyBytes, bodies, other);
     }
 

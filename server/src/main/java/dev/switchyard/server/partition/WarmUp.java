@@ -2,6 +2,8 @@ package dev.switchyard.server.partition;
 
 import dev.switchyard.core.partition.Rehearsal;
 import dev.switchyard.server.runtime.Loop;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 
@@ -15,11 +17,11 @@ public final class WarmUp {
 
     private final AtomicBoolean due = new AtomicBoolean(true);
     private volatile boolean running;
-    private volatile BooleanSupplier other = () -> false;
+    private final List<BooleanSupplier> others = new CopyOnWriteArrayList<>();
 
     /** The node also counts as warming up while this holds. */
-    void include(BooleanSupplier otherPart) {
-        other = otherPart;
+    public void include(BooleanSupplier otherPart) {
+        others.add(otherPart);
     }
 
     boolean isDue() {
@@ -27,7 +29,7 @@ public final class WarmUp {
     }
 
     public boolean isRunning() {
-        return running || other.getAsBoolean();
+        return running || others.stream().anyMatch(BooleanSupplier::getAsBoolean);
     }
 
     /** Real events do it better. */

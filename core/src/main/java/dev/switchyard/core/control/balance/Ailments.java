@@ -253,16 +253,10 @@ public final class Ailments {
         /** A leader that is new, or that is sent far more than the others, would be as late on any machine. */
         private boolean mayBeItsLogs(String node) {
             double meanIntake = census.allUp(nowMs).stream()
-                    .mapToLong(each -> intakeOf(each.beat().member().name()))
+                    .mapToLong(each -> census.intakeOf(each.beat().member().name(), nowMs))
                     .average()
                     .orElse(0);
-            return history.isNewToLeading(node, nowMs) || intakeOf(node) > WORSE * meanIntake;
-        }
-
-        private long intakeOf(String node) {
-            return census.strain(node, nowMs).intake().values().stream()
-                    .mapToLong(bytes -> bytes)
-                    .sum();
+            return history.isNewToLeading(node, nowMs) || census.intakeOf(node, nowMs) > WORSE * meanIntake;
         }
     }
 }

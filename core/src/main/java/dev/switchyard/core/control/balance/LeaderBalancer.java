@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -68,6 +70,11 @@ public final class LeaderBalancer {
     private final Map<String, Integer> taken = new TreeMap<>();
     private final List<Handover> planned = new ArrayList<>();
     private final int fewest;
+
+    /** The most logs that a node would lead if those that are up shared them evenly. */
+    private final int fairShare;
+
+    private final Set<String> returning;
     private final DoubleSummaryStatistics cpus;
     private final boolean roundDue;
 
@@ -97,6 +104,11 @@ public final class LeaderBalancer {
         cpus = census.allUp(nowMs).stream()
                 .mapToDouble(node -> node.beat().strain().urgentCpu())
                 .summaryStatistics();
+        fairShare =
+                (int) Math.ceil(workload.logsPerNode() * roster.seats().size() / Math.max(1, cpus.getCount()) - 1e-6);
+        returning = roster.seats().keySet().stream()
+                .filter(node -> history.returns().isReturning(node, census, nowMs))
+                .collect(Collectors.toSet());
         fewest = roster.seats().keySet().stream().mapToInt(leaders::count).min().orElse(0);
     }
 
@@ -113,17 +125,20 @@ public final class LeaderBalancer {
         leaders.nodes().stream()
                 .sorted(Comparator.comparingDouble(node -> -busyShare(node)))
                 .forEach(this::relieve);
+        if (failingOver && !patching && history.returns().isBusy()) {
+            byMostLogs().filter(this::isPiled).forEach(node -> give(node, step, () -> unpiling(node)));
+        }
         if (calm) {
-            leaders.nodes().stream()
+            byMostLogs().forEach(node -> give(node, step, () -> givingBack(node)));
+            byMostLogs()
                     .filter(node -> roundDue || strain(node).slow())
-                    .sorted(Comparator.comparingInt(node -> -leaders.count(node)))
                     .forEach(node -> give(node, step, () -> evening(node)));
         }
         if (roundDue && !failingOver && leaders.nodes().stream().anyMatch(node -> census.shortOfMemory(node, nowMs))) {
             Set<String> crowded = FollowersOnly.nodes(roster.placement());
             crowded.stream().sorted().forEach(node -> give(node, 1, () -> freeingMemory(node, crowded)));
         }
-        planned.forEach(handover -> history.handed(handover.from(), handover.to(), nowMs));
+        noteHandovers();
         return errands;
     }
 
@@ -136,15 +151,63 @@ public final class LeaderBalancer {
             if ((leaves || (crowded && group.equals(GroupId.CONTROL)))
                     && given(node) < FORCED_FROM_A_NODE
                     && history.isHeard(node, nowMs)) {
-                leaders.handovers(group, node).stream()
-                        .filter(next -> mustLeave || !ailments.isSick(next.to()))
-                        .min(Comparator.<Handover, Boolean>comparing(next -> ailments.isSick(next.to()))
-                                .thenComparing(this::wouldCrowd)
-                                .thenComparingDouble(next -> Math.max(BUSY_CPU, busyShareAfter(next)))
-                                .thenComparingInt(next -> leaders.count(next.to())))
-                        .ifPresent(this::order);
+                handOver(group, node, next -> mustLeave || !ailments.isSick(next.to()));
             }
         }
+    }
+
+    /** In place of a round: a successor for each group of a node that is stopping, chosen together. */
+    public List<ReplicaInstruction> successors(String node) {
+        leaders.groupsOf(node).forEach(group -> handOver(group, node, any -> true));
+        noteHandovers();
+        return errands.getOrDefault(node, List.of());
+    }
+
+    private void noteHandovers() {
+        planned.forEach(handover -> history.handed(handover.from(), handover.to(), nowMs));
+    }
+
+    /** To the best of the followers. One that has just been given a log by an earlier round does not show it yet. */
+    private void handOver(GroupId group, String from, Predicate<Handover> allowed) {
+        leaders.handovers(group, from).stream()
+                .filter(allowed)
+                .min(Comparator.<Handover, Boolean>comparing(next -> ailments.isSick(next.to()))
+                        .thenComparing(next -> !census.isWarm(next.to(), nowMs))
+                        .thenComparing(this::wouldCrowd)
+                        .thenComparing(next -> !history.isHeard(next.to(), nowMs))
+                        .thenComparingDouble(next -> Math.max(BUSY_CPU, busyShareAfter(next)))
+                        .thenComparingInt(next -> leaders.count(next.to())))
+                .ifPresent(this::order);
+    }
+
+    private Stream<String> byMostLogs() {
+        return leaders.nodes().stream().sorted(Comparator.comparingInt(node -> -leaders.count(node)));
+    }
+
+    /** Each group elects by itself, so the loss of a zone can leave one node with far more than the others. */
+    private boolean isPiled(String node) {
+        return leaders.count(node) > Math.max(2, fairShare + step - 1);
+    }
+
+    /** It waits neither for a round nor for a calm moment, and goes by counts: just after a loss, every reading is off. */
+    private List<Handover> unpiling(String from) {
+        return !isPiled(from)
+                ? List.of()
+                : leaders.chain(
+                        from,
+                        node -> leaders.count(node) < fairShare,
+                        (node, work) -> canLead(node) && !strain(node).slow() && !history.rests(node, nowMs));
+    }
+
+    /** A node that has restarted led its share before, and its own reading is still that of its start. */
+    private List<Handover> givingBack(String from) {
+        int count = leaders.count(from);
+        return count <= fewest + 1 || returning.isEmpty()
+                ? List.of()
+                : leaders.chain(
+                        from,
+                        node -> returning.contains(node) && leaders.count(node) + 1 < count,
+                        (node, work) -> isReady(node) && (returning.contains(node) || !isSpared(node)));
     }
 
     private boolean mustLeave(String node) {

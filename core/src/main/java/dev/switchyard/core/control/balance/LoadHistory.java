@@ -38,6 +38,7 @@ public final class LoadHistory {
 
     private final Map<String, Past> nodes = new HashMap<>();
 
+    private final Returns returns = new Returns();
     private long roundMs = NEVER;
     private long troubledMs = NEVER;
 
@@ -62,6 +63,7 @@ public final class LoadHistory {
     /** Call it before each round. */
     public void look(Roster roster, NodeReports census, long nowMs) {
         nodes.keySet().retainAll(roster.seats().keySet());
+        returns.look(roster, census, nowMs);
         Set<String> copying = new HashSet<>();
         roster.moves().keySet().forEach(group -> copying.addAll(roster.nodesOf(group)));
         roster.moves().values().forEach(copying::addAll);
@@ -87,6 +89,10 @@ public final class LoadHistory {
                 past.workersRestedMs = nowMs;
             }
         }
+    }
+
+    public Returns returns() {
+        return returns;
     }
 
     /** Its mean over the last rounds; 0 if it has not spoken. */

@@ -197,6 +197,18 @@ public final class NodeReports {
         return last != null && last.beat().warmingUp();
     }
 
+    /** Whether it could lead without loading or compiling first. */
+    public boolean isWarm(String node, long nowMs) {
+        return workersLoaded(node, nowMs) && !warmingUp(node, nowMs) && !isLoading(node, nowMs);
+    }
+
+    /** The bytes a second that the logs which it leads are sent. */
+    public long intakeOf(String node, long nowMs) {
+        return strain(node, nowMs).intake().values().stream()
+                .mapToLong(bytes -> bytes)
+                .sum();
+    }
+
     public Heartbeat.Strain strain(String node, long nowMs) {
         Heard last = up(node, nowMs);
         return last == null ? Heartbeat.Strain.IDLE : last.beat().strain();

@@ -227,6 +227,12 @@ public final class ControlLeader {
         return Objects.requireNonNullElse(errands.remove(node), List.of());
     }
 
+    /** To whom a node that is stopping should hand each of its groups. */
+    public List<ReplicaInstruction> successors(String node, long nowMs) {
+        this.nowMs = nowMs;
+        return census.complete(state.roster, nowMs) ? leaderBalancer().successors(node) : List.of();
+    }
+
     /** For every node's {@link TimeWitness}. */
     public ClockNews clockNews(long nowMs) {
         return clock.news(nowMs);
@@ -338,6 +344,7 @@ public final class ControlLeader {
                         state.roster,
                         census,
                         ailments,
+                        history.returns(),
                         recentLedger(),
                         offsetMs,
                         clock.trouble(),
@@ -381,17 +388,13 @@ public final class ControlLeader {
         orderMoves();
     }
 
+    private LeaderBalancer leaderBalancer() {
+        return new LeaderBalancer(
+                charter.settings(), state.timeS(), state.roster, census, history, ailments, desk.awaitsPatch(), nowMs);
+    }
+
     private void handOver() {
-        Map<String, List<ReplicaInstruction>> planned = new LeaderBalancer(
-                        charter.settings(),
-                        state.timeS(),
-                        state.roster,
-                        census,
-                        history,
-                        ailments,
-                        desk.awaitsPatch(),
-                        nowMs)
-                .plan();
+        Map<String, List<ReplicaInstruction>> planned = leaderBalancer().plan();
         if (nowMs >= errandsEndMs) {
             errands.clear();
         }

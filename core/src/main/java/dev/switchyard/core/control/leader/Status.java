@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param release that of the node that made this status
  * @param revision rises with every command, and tells control what the sender of the next one has seen
- * @param caughtUp whether every replica is current and in the zone where it belongs, so that it is safe to restart a node
+ * @param caughtUp whether every replica is current and in the zone where it belongs, and no node is warming up, so that it is safe to restart a node
  * @param degraded why this status may be old or partial, such as control having no leader; null if it is neither
  * @param timeStopped why log time stands still, if it does
  * @param warnings what an operator must see to, such as clocks that have jumped
@@ -166,6 +166,7 @@ public record Status(
      * @param diskLow whether it is so short of disk that it is given no replicas or leaders
      * @param memoryLow whether it is so short of memory for identities that it is given no partitions
      * @param slow whether its leaders have kept senders waiting of late, so that it leads less than its share
+     * @param warmingUp whether it has started in a busy cluster, and is still cold or has yet to get its leaders back
      * @param limitsReached the accounts of its memory budget that were full in the last minute, and who paid
      * @param certificateExpires null without TLS, or while the node is down
      */
@@ -185,6 +186,7 @@ public record Status(
             boolean diskLow,
             boolean memoryLow,
             boolean slow,
+            boolean warmingUp,
             List<String> limitsReached,
             @Nullable Instant certificateExpires,
             List<IdleVersion> idleVersions) {}

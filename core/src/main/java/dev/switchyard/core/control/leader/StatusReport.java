@@ -12,6 +12,7 @@ import dev.switchyard.core.control.Recomputes;
 import dev.switchyard.core.control.Words;
 import dev.switchyard.core.control.balance.Ailments;
 import dev.switchyard.core.control.balance.ReplicaRoom;
+import dev.switchyard.core.control.balance.Returns;
 import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Heartbeat;
@@ -58,6 +59,7 @@ public record StatusReport(
         Roster roster,
         NodeReports census,
         Ailments ailments,
+        Returns returns,
         @Nullable LedgerSummary ledger,
         long clockOffsetMs,
         @Nullable ClockTrouble clockTrouble,
@@ -92,7 +94,7 @@ public record StatusReport(
                 Words.time(timeline.timeS()),
                 timeline.routing().newestNumber(),
                 config.revision(),
-                replicasCaughtUp,
+                replicasCaughtUp && nodes.stream().noneMatch(Status.Node::warmingUp),
                 degraded == null && ledger == null ? "the ledger does not answer, so lag is missing" : degraded,
                 clockTrouble != null && clockTrouble.stopped() ? clockTrouble.message() : null,
                 warnings(nodes, groups),
@@ -411,6 +413,7 @@ public record StatusReport(
                     census.diskLow(name, nowMs),
                     census.shortOfMemory(name, nowMs),
                     census.strain(name, nowMs).slowOfLate() || ailments.isSick(name),
+                    returns.isReturning(name, census, nowMs),
                     heard == null ? List.of() : heard.beat().limitsReached(),
                     heard == null ? null : heard.beat().certificateExpires(),
                     heard == null ? List.of() : idleVersions(name)));

@@ -79,6 +79,7 @@ final class Rig {
     /** Their heartbeats arrive, but no call reaches them. */
     final Set<String> deaf = new HashSet<>();
 
+    final Map<String, Long> processes = new HashMap<>();
     final Set<String> warmingUp = new HashSet<>();
     final Map<String, Map<String, String>> lateUses = new HashMap<>();
     final Map<String, List<String>> failures = new HashMap<>();
@@ -332,7 +333,7 @@ final class Rig {
                                 witness.timeMs(nowMs),
                                 !unsynchronized.contains(name),
                                 certificates.get(name),
-                                0,
+                                processes.getOrDefault(name, 0L),
                                 releases.getOrDefault(name, Release.THIS)),
                         nowMs);
                 for (ReplicaInstruction errand : leader.takeErrands(name)) {
