@@ -264,7 +264,7 @@ public final class Nemesis {
         bear("the link " + link + " was cut", meanwhile -> cut(node, List.of(peer), outgoing, incoming, meanwhile));
     }
 
-    /** Inflicts a fault that must not stop the cluster, while nothing else could. The operator goes on afterwards. */
+    /** Inflicts a fault that must not stop the cluster, while nothing else could. It then lasts a little longer, while the operator is at work again. */
     private void bear(String what, Lasting fault) throws IOException, InterruptedException {
         AtomicInteger version = new AtomicInteger();
         await(status -> version.updateAndGet(old -> status.clusterVersion()) > 0);
@@ -277,8 +277,9 @@ public final class Nemesis {
             } else if (version.get() >= ClusterVersion.THIRD) {
                 history.add(new Entry.Bearable(history.since(beginUs), what));
             }
+            clients.wakeOperator();
+            hold();
         });
-        clients.wakeOperator();
     }
 
     /** Makes sure that there is a copy of the node's disk, and that the cluster has moved on since. */
