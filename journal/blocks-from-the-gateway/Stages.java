@@ -15,6 +15,7 @@ import java.util.function.*;
  * CPU nanoseconds an event in each stage of one log, on one thread, without sockets or identities' storage. It runs on release 0.6
  * too, with event-columns/InTurn.java and packing-at-the-gateway/Sorter.java. Each figure is the lower quartile over the second
  * half's turns. Arguments: REGULAR or VARYING; the log's tenants; events a request, a run, an entry and a second; turns.
+ * A build whose class path has a file named as-rows packs nothing.
  */
 public final class Stages {
     static final String[] STAGES = {"decode", "sort", "pack", "open", "judge", "cut", "follow", "job"};
@@ -42,7 +43,7 @@ public final class Stages {
         ArrayDeque<Bytes> log = new ArrayDeque<>();
         PartitionLeader leader = state.lead(0, (entry, onDoubt) -> log.add(entry), 0);
         Timeline timeline = Timeline.founding("v1", false, ClusterVersion.NEWEST).withTick(1_800_000_000);
-        UnaryOperator<Bytes> packer = packer();
+        UnaryOperator<Bytes> packer = Stages.class.getResource("/as-rows") != null ? run -> run : packer();
         var sorter = new dev.switchyard.routing.Sorter();
         PieceTable pieces = new PieceTable(1);
         Batch batch = new Batch(perRequest);

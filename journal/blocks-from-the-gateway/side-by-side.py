@@ -18,7 +18,7 @@ def bench(spec):
     with tempfile.TemporaryDirectory(dir=os.environ.get("DATA")) as data:
         run = subprocess.Popen(["./switchyard", "bench", "--json", "--data", data, *options.split()], text=True,
                                env={**os.environ, "SWITCHYARD_JAVA_OPTS": java}, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
-        time.sleep(35)
+        time.sleep(55)  # Past the backlog of its start.
         pids = {process["pid"] for process in json.load(open(glob.glob(data + "/*/cluster.json")[0]))["processes"]}
         before, began = sent_between(pids), time.time()
         time.sleep(20)

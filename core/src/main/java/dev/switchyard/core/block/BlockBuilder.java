@@ -2,6 +2,9 @@ package dev.switchyard.core.block;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers events of other blocks into a run of {@link EventBlock}s that share their numbering. */
@@ -11,19 +14,50 @@ final class BlockBuilder {
 
     private static final int MOST_PIECE_BYTES = 2 << 20;
 
+    /** Past this, what is known of gateways' numbers is forgotten, and learnt again from their runs. */
+    private static final int MOST_KEPT_NUMBERS = 1 << 18;
+
     final Numbering series = new Numbering();
     final Numbering sources = new Numbering();
     EventColumns columns = new EventColumns();
 
     private final Numbering pieces = new Numbering();
+    private final Map<Long, int[]> piecesByTable = new HashMap<>();
+    private int keptNumbers;
     private Encoder out = new Encoder();
     private boolean fresh = true;
 
     /** Those defined so far, while it writes the {@link PieceFormat}. */
     private @Nullable Pieces olderPieces;
 
-    Renumbering.OfBlock renumbering(Dictionary names, IdentityKey key) {
-        return Renumbering.of(names, key, series, sources, pieces);
+    /** @param pieceNumbers from what the block's columns have for a piece to its number in that dictionary */
+    Renumbering.OfBlock renumbering(Dictionary names, IntUnaryOperator pieceNumbers, IdentityKey key) {
+        Names definitions = names.pieces().definitions;
+        return new Renumbering.OfBlock(
+                new Renumbering(name -> series.findOrDefine(names.series(), key.series, name)),
+                new Renumbering(name -> sources.findOrDefine(names.sources(), key.source, name)),
+                new Renumbering(piece -> piece == RestColumn.WHOLE
+                        ? piece
+                        : 1 + pieces.findOrDefine(definitions, key.source, pieceNumbers.applyAsInt(piece) - 1)));
+    }
+
+    /** What it has {@linkplain #keepPiecesOf kept} of the numbers of a gateway's pieces. */
+    int[] piecesOf(long tableId) {
+        return piecesByTable.getOrDefault(tableId, Renumbering.NONE);
+    }
+
+    void keepPiecesOf(long tableId, int[] numbers) {
+        keptNumbers += numbers.length - piecesOf(tableId).length;
+        if (keptNumbers > MOST_KEPT_NUMBERS) {
+            forgetTables();
+        } else if (numbers.length > 0) {
+            piecesByTable.put(tableId, numbers);
+        }
+    }
+
+    private void forgetTables() {
+        piecesByTable.clear();
+        keptNumbers = 0;
     }
 
     /** About how large the block is so far. */
@@ -68,6 +102,7 @@ final class BlockBuilder {
             series.clear();
             sources.clear();
             pieces.clear();
+            forgetTables();
         }
         return block;
     }

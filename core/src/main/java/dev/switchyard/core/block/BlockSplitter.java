@@ -54,7 +54,7 @@ public final class BlockSplitter {
             if (from < ends[part]) {
                 BlockBuilder own = Objects.requireNonNullElseGet(parts[part], BlockBuilder::new);
                 parts[part] = own;
-                Renumbering.OfBlock numbers = own.renumbering(events.names(), key);
+                Renumbering.OfBlock numbers = own.renumbering(events.names(), piece -> piece, key);
                 for (int i = from; i < ends[part]; i++) {
                     own.columns.add(block, dealt[i], 1, numbers);
                 }

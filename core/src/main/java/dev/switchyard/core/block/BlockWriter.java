@@ -5,6 +5,7 @@ import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.PackedRest;
 import dev.switchyard.protocol.Partitioner;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,10 +134,11 @@ public final class BlockWriter {
         if (count == 0) {
             return;
         }
-        Renumbering.OfBlock numbers = block.renumbering(run.block.names, run.key());
+        Renumbering.OfBlock numbers = renumbering(run);
         numbers.series().remember(run.seriesNumbers);
         numbers.sources().remember(run.sourceNumbers);
-        numbers.pieces().rememberAll();
+        OptionalLong table = run.block.rowPieces.tableId();
+        numbers.pieces().remember(table.isPresent() ? block.piecesOf(table.getAsLong()) : Renumbering.NONE);
         // Nearly all events win, so most of a run is copied in a few stretches.
         for (int first = 0, next = 1; next <= count; next++) {
             if (next == count || chosen[next] != chosen[next - 1] + 1) {
@@ -144,12 +146,17 @@ public final class BlockWriter {
                 first = next;
             }
         }
+        table.ifPresent(id -> block.keepPiecesOf(id, numbers.pieces().known()));
         weight += run.weight();
+    }
+
+    private Renumbering.OfBlock renumbering(ScannedRun run) {
+        return block.renumbering(run.block.names, run.block::pieceNumber, run.key());
     }
 
     /** Appends one event of a run that another writer has numbered, and found valid. */
     public void addChecked(ScannedRun run, int event) {
-        block.columns.add(run.block.columns, event, 1, block.renumbering(run.block.names, run.key()));
+        block.columns.add(run.block.columns, event, 1, renumbering(run));
     }
 
     /** About how large the block is so far. */

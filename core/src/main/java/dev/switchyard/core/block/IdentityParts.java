@@ -3,6 +3,7 @@ package dev.switchyard.core.block;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Words;
 import java.util.Arrays;
 
 /**
@@ -10,7 +11,9 @@ import java.util.Arrays;
  * random, so each step is a loop of its own, with no branch on the kind.
  */
 final class IdentityParts {
+    /** Either {@link #own}, or a run's rows. */
     byte[] ids = {};
+
     int[] idOffsets = {};
 
     /** In bytes, also for a UUID. */
@@ -25,14 +28,41 @@ final class IdentityParts {
     private long[] words = {};
 
     private int count;
+    private byte[] own = {};
+
+    void clear() {
+        leanOn(own);
+    }
+
+    /** Begins to {@link #note} ids that are in this array. */
+    void leanOn(byte[] rows) {
+        ids = rows;
+        count = 0;
+        textCount = 0;
+    }
+
+    /** @param storedLength 0 for a UUID */
+    void note(int offset, int length, int storedLength) {
+        if (count == idOffsets.length) {
+            growTo(2 * count + 1);
+        }
+        idOffsets[count] = offset;
+        idLengths[count] = length;
+        textIds[textCount] = count++;
+        textCount += -storedLength >>> 31;
+    }
+
+    private void growTo(int events) {
+        words = new long[2 * events];
+        idOffsets = Arrays.copyOf(idOffsets, events);
+        idLengths = Arrays.copyOf(idLengths, events);
+        textIds = Arrays.copyOf(textIds, events);
+    }
 
     /** Takes so many ids, from this one on. */
     void read(IdColumn column, int first, int events) {
         if (events > idOffsets.length) {
-            words = new long[4 * events];
-            idOffsets = new int[2 * events];
-            idLengths = new int[2 * events];
-            textIds = new int[2 * events];
+            growTo(2 * events);
         }
         count = events;
         int end = 0;
@@ -46,7 +76,8 @@ final class IdentityParts {
             texts += form.isText;
         }
         textCount = texts;
-        ids = ids.length >= end ? ids : Arrays.copyOf(ids, end + end / 2);
+        own = own.length >= end ? own : new byte[end + end / 2];
+        ids = own;
         spell(column, first);
     }
 
@@ -74,8 +105,8 @@ final class IdentityParts {
             IdentityKey key, int[] series, long[] bySeries, int[] sources, long[] bySource, Fingerprints into) {
         long[] parts = words;
         for (int i = 0; i < count; i++) {
-            parts[2 * i] = Decoder.fixedAt(ids, idOffsets[i]);
-            parts[2 * i + 1] = Decoder.fixedAt(ids, idOffsets[i] + Long.BYTES);
+            parts[2 * i] = Words.at(ids, idOffsets[i]);
+            parts[2 * i + 1] = Words.at(ids, idOffsets[i] + Long.BYTES);
         }
         for (int text = 0; text < textCount; text++) {
             int i = textIds[text];

@@ -28,6 +28,13 @@ public final class Names {
     private byte[] text = new byte[64];
     private int[] starts = new int[16];
     private int size;
+
+    /** Where each of a run's rows has its name: the start, then the end. */
+    private int[] noted = {};
+
+    /** Null unless the names are those in this array of rows, and not in {@link #text}. */
+    private byte @Nullable [] rows;
+
     private long[] hashes = new long[0];
     private int hashed;
     private char[] buckets = new char[0];
@@ -75,7 +82,27 @@ public final class Names {
         size++;
     }
 
+    /** Notes where the next row has its name, which defines nothing yet. */
+    void note(int row, int offset, int length) {
+        if (2 * row == noted.length) {
+            noted = Arrays.copyOf(noted, 4 * row + 2);
+        }
+        noted[2 * row] = offset;
+        noted[2 * row + 1] = offset + length;
+    }
+
+    int[] noted() {
+        return noted;
+    }
+
+    /** Takes the noted names of so many rows where they are, until it is cleared. */
+    void leanOn(byte[] array, int count) {
+        rows = array;
+        size = count;
+    }
+
     void clear() {
+        rows = null;
         size = 0;
         hashed = 0;
         bucketed = 0;
@@ -86,7 +113,7 @@ public final class Names {
     }
 
     Bytes get(int number) {
-        return new Bytes(text, offset(number), length(number));
+        return new Bytes(array(), offset(number), length(number));
     }
 
     /** Whether each of its strings keeps the limits of a name. */
@@ -104,15 +131,15 @@ public final class Names {
     }
 
     public byte[] array() {
-        return text;
+        return rows == null ? text : rows;
     }
 
     public int offset(int number) {
-        return starts[number];
+        return rows == null ? starts[number] : noted[2 * number];
     }
 
     public int length(int number) {
-        return starts[number + 1] - starts[number];
+        return (rows == null ? starts[number + 1] : noted[2 * number + 1]) - offset(number);
     }
 
     /** Loads some names together, so that their cache misses overlap. */
@@ -166,7 +193,7 @@ public final class Names {
     /** Two words for each number. Only replicas need them. */
     long[] hashes(IdentityKey.Pair key) {
         if (hashes.length < 2 * size) {
-            hashes = Arrays.copyOf(hashes, 2 * starts.length);
+            hashes = Arrays.copyOf(hashes, 2 * Math.max(starts.length, size + size / 2));
         }
         hash(key, hashed, hashes);
         hashed = size;
@@ -182,15 +209,15 @@ public final class Names {
 
     private void hash(IdentityKey.Pair key, int from, long[] into) {
         for (int name = from; name < size; name++) {
-            into[2 * name] = key.high().hashBytesToLong(text, offset(name), length(name));
-            into[2 * name + 1] = key.low().hashBytesToLong(text, offset(name), length(name));
+            into[2 * name] = key.high().hashBytesToLong(array(), offset(name), length(name));
+            into[2 * name + 1] = key.low().hashBytesToLong(array(), offset(name), length(name));
         }
     }
 
     /** Each series' bucket, by number. Only workers need them. */
     public char[] buckets() {
         if (buckets.length < size) {
-            buckets = Arrays.copyOf(buckets, starts.length);
+            buckets = Arrays.copyOf(buckets, Math.max(starts.length, size));
         }
         for (; bucketed < size; bucketed++) {
             Bytes tenant = decode(bucketed).getBytes();

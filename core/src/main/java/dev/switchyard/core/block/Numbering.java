@@ -82,7 +82,8 @@ final class Numbering {
     }
 
     /** For names that have no notes. */
-    int findOrDefine(Names names, long[] hashes, int name) {
+    int findOrDefine(Names names, IdentityKey.Pair key, int name) {
+        long[] hashes = names.hashes(key);
         int found = find(hashes[2 * name], hashes[2 * name + 1]);
         return found != ABSENT ? found : define(names, hashes, name, 0);
     }

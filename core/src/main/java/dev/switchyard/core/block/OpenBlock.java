@@ -6,10 +6,18 @@ import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventWriter;
 import java.util.BitSet;
 
-/** One run's events in arrays, with the names that they use. It is used again for one run after another. */
+/** One run's events in arrays, with the names that they use. It may lean on the run's own array. It is used again for one run after another. */
 final class OpenBlock {
     final Dictionary names = Dictionary.empty();
     final EventColumns columns = new EventColumns();
+
+    /** Its ids as they were sent, once it has been read for judging. */
+    final IdentityParts spelledIds = new IdentityParts();
+
+    final RowPieces rowPieces = new RowPieces(names.pieces());
+
+    /** Whether the columns have the keys of {@link RowPieces}, in the place of numbers. */
+    boolean hasPieceKeys;
 
     /** The rows that break a limit. */
     final BitSet invalid = new BitSet();
@@ -18,6 +26,14 @@ final class OpenBlock {
         names.clear();
         columns.clear();
         invalid.clear();
+        spelledIds.clear();
+        rowPieces.clear();
+        hasPieceKeys = false;
+    }
+
+    /** From what the columns have for a piece to its number among the names. */
+    int pieceNumber(int noted) {
+        return hasPieceKeys ? rowPieces.number(noted) : noted;
     }
 
     /** For a block that defines all its own names. */
@@ -34,7 +50,7 @@ final class OpenBlock {
         row.endSource(out.putRaw(names.sources().get(columns.sources[event])).size());
         out.putVarint(columns.ids.storedLength(event)).putRaw(columns.ids.spelled(event));
         row.putValue(out, columns.amount(event));
-        columns.rests.appendText(event, names.pieces()::plain, out);
+        columns.rests.appendText(event, noted -> names.pieces().plain(pieceNumber(noted)), out);
         row.end(out);
     }
 
@@ -47,7 +63,7 @@ final class OpenBlock {
                 + columns.ids.form(event).spelledBytes
                 + columns.rests.values.length(event);
         for (int place = columns.rests.starts[event]; place < columns.rests.starts[event + 1]; place++) {
-            int piece = columns.rests.pieces[place];
+            int piece = pieceNumber(columns.rests.pieces[place]);
             bytes += piece == RestColumn.WHOLE ? 0 : names.pieces().definitions.length(piece - 1);
         }
         return bytes;
@@ -55,6 +71,11 @@ final class OpenBlock {
 
     /** @param columnBytes receives the block's columns */
     EventBlock toBlock(Encoder columnBytes) {
+        int[] noted = columns.rests.pieces;
+        for (int i = 0; i < columns.rests.pieceCount(); i++) {
+            noted[i] = pieceNumber(noted[i]);
+        }
+        hasPieceKeys = false;
         columns.write(columnBytes, false);
         Bytes pieces = names.pieces().definitions.all();
         return EventBlock.of(true, names.series().all(), names.sources().all(), pieces, columnBytes.bytes());

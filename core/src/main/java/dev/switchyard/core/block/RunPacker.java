@@ -17,7 +17,7 @@ public final class RunPacker {
      */
     public Bytes pack(Bytes run) {
         try {
-            reader.read(run, block);
+            reader.readToSend(run, block);
         } catch (MalformedException e) {
             return run;
         }

@@ -24,7 +24,7 @@ public final class ScannedRun {
     int[] buckets = {};
 
     private final IdentityKey key;
-    private final IdentityParts ids = new IdentityParts();
+    private final IdentityParts ids = block.spelledIds;
     private @Nullable RowReader ownReader;
     private int weight;
 
@@ -42,13 +42,13 @@ public final class ScannedRun {
     public void scan(Bytes run, RowReader reader, Fingerprints fingerprints) {
         if (PackedRun.isPacked(run)) {
             block.read(PackedRun.blockOf(run));
+            ids.read(block.columns.ids, 0, count());
+            block.names.pieces().definitions.hashes(key.source);
         } else {
-            reader.read(run, block);
+            reader.readToJudge(run, block);
         }
         weight = PackedRun.weight(run);
-        ids.read(block.columns.ids, 0, count());
         Dictionary names = block.names;
-        names.pieces().definitions.hashes(key.source);
         fingerprint(key, names.series().hashes(key.series), names.sources().hashes(key.source), fingerprints);
     }
 

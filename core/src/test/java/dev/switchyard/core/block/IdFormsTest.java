@@ -72,7 +72,7 @@ class IdFormsTest {
             Bytes rows = rowsOf(ids);
             ScannedRun run = new ScannedRun(KEY);
             Fingerprints atLeader = new Fingerprints();
-            run.scan(gateway.pack(rows), atLeader);
+            run.scan(round % 3 == 0 ? Bytes.of(rows.copy()) : gateway.pack(rows), atLeader);
             assertThat(listed(atLeader)).isEqualTo(fingerprintsByDefinition(rows));
 
             EventReader row = new EventReader(rows);

@@ -7,11 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.switchyard.core.block.BlockReader;
+import dev.switchyard.core.block.BlockWriter;
 import dev.switchyard.core.block.Dictionary;
 import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.PackedRun;
 import dev.switchyard.core.block.RunPacker;
+import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.ClusterVersion;
@@ -66,6 +68,23 @@ class PackedRunTest {
         Function<Random, String> data = random -> "'%s%d':true".formatted("k".repeat(240), random.nextInt(100_000));
 
         assertThat(history(true, 100, data)).isEqualTo(history(false, 100, data));
+    }
+
+    @Test
+    void whatALeaderKnowsOfAGatewaysPiecesIsForgottenWhenItsNumberingStartsAgain() {
+        Random random = new Random(1);
+        PieceTable gateway = new PieceTable(1);
+        BlockWriter writer = new BlockWriter(KEY);
+        for (String data : List.of("'a':1", "'b':2,'a':1", "'a':1")) {
+            ScannedRun run = new ScannedRun(KEY);
+            run.scan(decode(event(random, data), gateway), new Fingerprints());
+            writer.number(run);
+            writer.add(run, new int[] {0}, 1);
+            BlockReader stored = BlockReader.alone(writer.take(true));
+            stored.next();
+            assertThat(new String(stored.rest().copy(), UTF_8))
+                    .isEqualTo(("{'data':{" + data + "}}").replace('\'', '"'));
+        }
     }
 
     @Test
@@ -133,9 +152,9 @@ class PackedRunTest {
                 String body = Stream.generate(() -> event(random, data.apply(random)))
                         .limit(90)
                         .collect(Collectors.joining());
-                // Only one of the three is of an older release, or has the leader on its own node.
+                // Every other run comes as a block.
                 Bytes rows = decode(body, packed ? gateway : null);
-                Bytes run = packed && runs > 0 ? packer.pack(rows) : rows;
+                Bytes run = packed && (number + runs) % 2 == 0 ? packer.pack(rows) : rows;
                 history.add(Arrays.toString(judge(admission, run).codes()));
             }
             var batch = (PartitionEntry.Batch) PartitionEntry.decode(admission.takeBatch(0, number, 0, 0, null, false));

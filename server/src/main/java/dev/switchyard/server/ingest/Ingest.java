@@ -126,7 +126,7 @@ public final class Ingest implements AutoCloseable {
         backfillRelay = new Relay(host, localBackfill, calling.apply(IngestProtocol.BACKFILL));
         clientRelay = new Relay(host, fromClients, calling.apply(IngestProtocol.CLIENT_SUBMIT));
         clientBackfillRelay = new Relay(host, backfillFromClients, calling.apply(IngestProtocol.CLIENT_BACKFILL));
-        Packing packing = new Packing(() -> link.timeline().routing().clusterVersion());
+        Packing packing = new Packing(() -> link.timeline().routing().clusterVersion(), () -> PeerTraffic.isDear(link));
         Carrier events = route.carrier(
                 carrier(self, local, packing.around(calling.apply(IngestProtocol.SUBMIT))),
                 packing.around(carrier(self, relay, calling.apply(IngestProtocol.RELAY))));

@@ -6,6 +6,7 @@ import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.routing.Carrier;
 import dev.switchyard.routing.Run;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /**
@@ -16,13 +17,16 @@ final class Packing {
     private static final ThreadLocal<RunPacker> PACKERS = ThreadLocal.withInitial(RunPacker::new);
 
     private final IntSupplier clusterVersion;
+    private final BooleanSupplier bytesAreDear;
 
-    Packing(IntSupplier clusterVersion) {
+    /** @param bytesAreDear see {@link PeerTraffic} */
+    Packing(IntSupplier clusterVersion, BooleanSupplier bytesAreDear) {
+        this.bytesAreDear = bytesAreDear;
         this.clusterVersion = clusterVersion;
     }
 
     Carrier around(Carrier carrier) {
-        return (address, runs) -> clusterVersion.getAsInt() < ClusterVersion.THIRD
+        return (address, runs) -> clusterVersion.getAsInt() < ClusterVersion.THIRD || !bytesAreDear.getAsBoolean()
                 ? carrier.carry(address, runs)
                 : carrier.carry(address, runs.stream().map(Packing::pack).toList()).stream()
                         .map(answer -> answer.thenApply(Packing::withoutBlame))

@@ -1,7 +1,6 @@
 package dev.switchyard.server.partition;
 
 import dev.switchyard.core.Log;
-import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.feed.CommitLine;
 import dev.switchyard.core.feed.LaneFeeders;
 import dev.switchyard.core.ledger.Cursors;
@@ -21,6 +20,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.routing.Tempo;
+import dev.switchyard.server.ingest.PeerTraffic;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.ReplicaLog;
 import java.io.UncheckedIOException;
@@ -65,7 +65,7 @@ final class Leadership implements CommitLine.Subscriber {
                 .lead(partition, log, ThreadLocalRandom.current().nextLong())
                 .withBatchesUpTo(Replica.GATHERED_BYTES)
                 .disksFullWhile(() -> node.disk().isLow() || source.replica().followersLackRoom())
-                .hintsWhile(() -> Member.areInOneZone(node.link().members()));
+                .hintsWhile(() -> !PeerTraffic.isDear(node.link()));
         feeders = new LaneFeeders(partition, source, new NodeFeedHost(partition, node, leader::holdBack));
         backfills = new BackfillFeeder(partition, source, node, leader);
         lostEntries = new LostEntries(source, node);

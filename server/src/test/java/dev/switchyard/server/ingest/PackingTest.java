@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.block.PackedRun;
 import dev.switchyard.core.block.RunPacker;
+import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Verdict;
@@ -15,6 +16,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class PackingTest {
@@ -28,7 +31,7 @@ class PackingTest {
     void aGatewaySendsRowsUntilTheUpgradeIsFinalAndBlocksFromThenOn() {
         AtomicInteger version = new AtomicInteger(ClusterVersion.SECOND);
         List<Run> sent = new ArrayList<>();
-        Carrier carrier = new Packing(version::get).around((address, runs) -> {
+        Carrier carrier = new Packing(version::get, () -> true).around((address, runs) -> {
             sent.addAll(runs);
             return List.of();
         });
@@ -43,8 +46,28 @@ class PackingTest {
     }
 
     @Test
+    void itSendsBlocksOnlyInAClusterOfSeveralZones() {
+        assertThat(sentIn(null, null, null)).isSameAs(ROWS);
+        assertThat(sentIn("a", "a", "a")).isSameAs(ROWS);
+        assertThat(sentIn("a", "a", "b").length()).isLessThan(ROWS.length());
+    }
+
+    private static Bytes sentIn(@Nullable String... zones) {
+        List<Member> members =
+                Stream.of(zones).map(zone -> new Member("n", "h", 1, zone)).toList();
+        List<Run> sent = new ArrayList<>();
+        new Packing(() -> ClusterVersion.THIRD, () -> !Member.areInOneZone(members))
+                .around((address, runs) -> {
+                    sent.addAll(runs);
+                    return List.of();
+                })
+                .carry("peer", List.of(new Run(0, ROWS)));
+        return sent.get(0).events();
+    }
+
+    @Test
     void theEventsOfABlockThatANodeCannotReadAreUnknownAndNeverInvalid() {
-        Carrier carrier = new Packing(() -> ClusterVersion.THIRD)
+        Carrier carrier = new Packing(() -> ClusterVersion.THIRD, () -> true)
                 .around((address, runs) ->
                         List.of(CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.MALFORMED))));
         assertThat(carrier.carry("peer", List.of(new Run(0, ROWS)))
