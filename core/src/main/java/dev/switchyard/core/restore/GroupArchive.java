@@ -75,7 +75,7 @@ public final class GroupArchive {
         if (local.index() <= base.getIndex()) {
             return base;
         }
-        List<StoredFile> earlier = files(base);
+        List<StoredFile> earlier = reusableAfter(base);
         Map<String, StoredPiece> pieces = new HashMap<>();
         earlier.forEach(file -> file.getPiecesList().forEach(piece -> pieces.put(piece.getSha256(), piece)));
         Set<String> present = keys(PIECES); // From a try that broke off.
@@ -97,6 +97,22 @@ public final class GroupArchive {
                 .build();
         store.create(key(snapshot), List.of(list));
         return snapshot;
+    }
+
+    /** With those of a later snapshot that no cut has taken. A long upload is out of date when it ends, and the next must be short. */
+    private List<StoredFile> reusableAfter(StoredSnapshot base) {
+        List<StoredFile> files = new ArrayList<>(files(base));
+        Set<StoredPiece> kept =
+                files.stream().flatMap(file -> file.getPiecesList().stream()).collect(Collectors.toSet());
+        list(SNAPSHOTS).stream()
+                .filter(later -> later.first > base.getIndex())
+                .max(Comparator.comparingLong(Stored::first))
+                .stream()
+                .flatMap(later -> filesAt(later.key).stream())
+                .filter(file -> file.getPiecesList().stream()
+                        .allMatch(piece -> piece.getFirstIndex() > base.getIndex() || kept.contains(piece)))
+                .forEach(files::add);
+        return files;
     }
 
     private List<StoredPiece> putFile(
@@ -145,9 +161,11 @@ public final class GroupArchive {
 
     /** Empty for {@link #NO_SNAPSHOT}. */
     public List<StoredFile> files(StoredSnapshot snapshot) {
-        return snapshot.equals(NO_SNAPSHOT)
-                ? List.of()
-                : Messages.parse(SnapshotFiles.parser(), get(key(snapshot))).getFilesList();
+        return snapshot.equals(NO_SNAPSHOT) ? List.of() : filesAt(key(snapshot));
+    }
+
+    private List<StoredFile> filesAt(String key) {
+        return Messages.parse(SnapshotFiles.parser(), get(key)).getFilesList();
     }
 
     public Bytes read(StoredPiece piece) {

@@ -81,6 +81,26 @@ class StateArchiveTest {
     }
 
     @Test
+    void aSnapshotThatNoCutTookSparesTheNextItsFilesButNotThoseThatMayExpire() {
+        log.files.put("fixed-old", "old");
+        log.snapshotIndex = 0;
+        cluster.append(LOG, 9);
+        StoredSnapshot first = cluster.snapshot(LOG, GroupArchive.NO_SNAPSHOT).join();
+        log.snapshotIndex = 5;
+        log.files.put("fixed-new", "new");
+        cluster.snapshot(LOG, first).join();
+        StoredSnapshot base = cluster.archive.of(LOG).putSnapshot(first, new LocalSnapshot(3, List.of()));
+        cluster.fileReads = 0;
+        log.snapshotIndex = 8;
+
+        StoredSnapshot next = cluster.snapshot(LOG, base).join();
+        assertThat(cluster.fileReads).isOne();
+        assertThat(cluster.archive.of(LOG).files(next))
+                .extracting(file -> file.getPieces(0).getFirstIndex())
+                .containsExactly(5L, 8L);
+    }
+
+    @Test
     void aStoreThatFailsInEveryTryStillGetsABacklog() {
         log.files.put("state", IntStream.range(0, 200).mapToObj(String::valueOf).collect(Collectors.joining()));
         log.snapshotIndex = 0;
