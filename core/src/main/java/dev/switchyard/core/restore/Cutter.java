@@ -11,8 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -38,18 +38,15 @@ public final class Cutter {
      */
     public static final long INBOX_LEAD_S = 3;
 
-    /** The cluster's groups. Each call goes to a group's leader, and may fail. */
+    /** The cluster's groups. Each call goes to a group's leader and returns at once. Its result waits for the answer, or throws. */
     public interface Groups {
-        CompletableFuture<Reading> read(GroupId group);
+        Supplier<Reading> read(GroupId group);
 
         /** The newest result of {@link GroupArchive#putSnapshot} with that base; else the base. */
-        CompletableFuture<StoredSnapshot> snapshot(GroupId group, StoredSnapshot base);
+        Supplier<StoredSnapshot> snapshot(GroupId group, StoredSnapshot base);
 
         /** See {@link GroupArchive#putEntries}. */
-        CompletableFuture<Void> putEntries(GroupId group, long afterIndex, long throughIndex);
-
-        /** As {@link CompletableFuture#join}. */
-        <T> T await(CompletableFuture<T> answer);
+        Supplier<?> putEntries(GroupId group, long afterIndex, long throughIndex);
     }
 
     /** What a try came to. */
@@ -72,7 +69,7 @@ public final class Cutter {
 
     /** It throws what the store or a group fails with. */
     public Result cut() {
-        Reading control = groups.await(groups.read(GroupId.CONTROL));
+        Reading control = groups.read(GroupId.CONTROL).get();
         if (control.objection() != null) {
             return new Discarded(control.objection());
         }
@@ -88,7 +85,7 @@ public final class Cutter {
         Map<GroupId, GroupCut> before = partsOf(previous, all);
 
         Map<GroupId, StoredSnapshot> snapshots = snapshotsAfter(before);
-        Reading first = groups.await(groups.read(GroupId.CONTROL));
+        Reading first = groups.read(GroupId.CONTROL).get();
         Map<GroupId, Reading> readings = new TreeMap<>();
         for (List<GroupId> next : List.of(List.of(GroupId.LEDGER), shards, logs, List.of(GroupId.CONTROL))) {
             readings.putAll(askEach(next, groups::read));
@@ -177,12 +174,12 @@ public final class Cutter {
     }
 
     /** All at once. */
-    private <T> Map<GroupId, T> askEach(Collection<GroupId> asked, Function<GroupId, CompletableFuture<T>> question) {
-        Map<GroupId, CompletableFuture<T>> calls = new TreeMap<>();
+    private <T> Map<GroupId, T> askEach(Collection<GroupId> asked, Function<GroupId, Supplier<? extends T>> question) {
+        Map<GroupId, Supplier<? extends T>> calls = new TreeMap<>();
         asked.forEach(group -> calls.put(group, question.apply(group)));
-        groups.await(CompletableFuture.allOf(calls.values().toArray(CompletableFuture[]::new)));
+
         Map<GroupId, T> answers = new TreeMap<>();
-        calls.forEach((group, call) -> answers.put(group, call.join()));
+        calls.forEach((group, call) -> answers.put(group, call.get()));
         return answers;
     }
 

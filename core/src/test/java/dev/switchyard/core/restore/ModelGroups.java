@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -103,7 +103,7 @@ final class ModelGroups implements Cutter.Groups {
     }
 
     @Override
-    public CompletableFuture<Reading> read(GroupId id) {
+    public Supplier<Reading> read(GroupId id) {
         calls.add(id.toString());
         Group group = group(id);
         Reading reading = new Reading(
@@ -114,20 +114,19 @@ final class ModelGroups implements Cutter.Groups {
                 id.equals(GroupId.CONTROL) ? control : null,
                 null);
         afterReading.accept(id);
-        return CompletableFuture.completedFuture(reading);
+        return answer(reading);
     }
 
     @Override
-    public CompletableFuture<StoredSnapshot> snapshot(GroupId id, StoredSnapshot base) {
+    public Supplier<StoredSnapshot> snapshot(GroupId id, StoredSnapshot base) {
         calls.add("snapshot");
         List<LocalSnapshot.File> files = new ArrayList<>();
         group(id).files.forEach((name, contents) -> files.add(new File(name, contents)));
-        return CompletableFuture.completedFuture(
-                archive.of(id).putSnapshot(base, new LocalSnapshot(group(id).snapshotIndex, files)));
+        return answer(archive.of(id).putSnapshot(base, new LocalSnapshot(group(id).snapshotIndex, files)));
     }
 
     @Override
-    public CompletableFuture<Void> putEntries(GroupId id, long afterIndex, long throughIndex) {
+    public Supplier<?> putEntries(GroupId id, long afterIndex, long throughIndex) {
         archive.of(id)
                 .putEntries(
                         afterIndex,
@@ -136,12 +135,11 @@ final class ModelGroups implements Cutter.Groups {
                                 .limit(3)
                                 .map(Bytes::utf8)
                                 .toList());
-        return CompletableFuture.completedFuture(null);
+        return answer(true);
     }
 
-    @Override
-    public <T> T await(CompletableFuture<T> answer) {
-        return answer.join();
+    private static <T> Supplier<T> answer(T value) {
+        return () -> value;
     }
 
     /** One whose name says so never changes. */

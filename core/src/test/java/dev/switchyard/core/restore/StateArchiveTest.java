@@ -85,15 +85,15 @@ class StateArchiveTest {
         log.files.put("fixed-old", "old");
         log.snapshotIndex = 0;
         cluster.append(LOG, 9);
-        StoredSnapshot first = cluster.snapshot(LOG, GroupArchive.NO_SNAPSHOT).join();
+        StoredSnapshot first = cluster.snapshot(LOG, GroupArchive.NO_SNAPSHOT).get();
         log.snapshotIndex = 5;
         log.files.put("fixed-new", "new");
-        cluster.snapshot(LOG, first).join();
+        var unused = cluster.snapshot(LOG, first).get();
         StoredSnapshot base = cluster.archive.of(LOG).putSnapshot(first, new LocalSnapshot(3, List.of()));
         cluster.fileReads = 0;
         log.snapshotIndex = 8;
 
-        StoredSnapshot next = cluster.snapshot(LOG, base).join();
+        StoredSnapshot next = cluster.snapshot(LOG, base).get();
         assertThat(cluster.fileReads).isOne();
         assertThat(cluster.archive.of(LOG).files(next))
                 .extracting(file -> file.getPieces(0).getFirstIndex())

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Runs a {@link Cutter} and the expiry on each node that believes that it leads control. Its calls dawdle, so groups move on between them. */
 public final class ArchiveHost {
@@ -128,7 +129,7 @@ public final class ArchiveHost {
         }
 
         @Override
-        public CompletableFuture<Reading> read(GroupId group) {
+        public Supplier<Reading> read(GroupId group) {
             long askedMs = world.nowMs();
             boolean late = !group.equals(GroupId.CONTROL) && world.chance(dawdling);
             CompletableFuture<Reading> reading = from.pause(
@@ -137,16 +138,16 @@ public final class ArchiveHost {
                             group,
                             PATIENCE_MS,
                             (leader, reply) -> leader.confirmLeading(() -> reply.accept(readingOf(leader)), () -> {})));
-            return reading.thenApply(read -> {
+            return awaited(reading.thenApply(read -> {
                 if (group.equals(GroupId.LEDGER)) {
                     ledgerReadings.putIfAbsent(read.index(), new During(askedMs, world.nowMs()));
                 }
                 return read;
-            });
+            }));
         }
 
         @Override
-        public CompletableFuture<StoredSnapshot> snapshot(GroupId group, StoredSnapshot base) {
+        public Supplier<StoredSnapshot> snapshot(GroupId group, StoredSnapshot base) {
             return upload(group, leader -> {
                 Replica.Snapshot<?> newest = leader.snapshot();
                 // A real upload goes on beside the cuts, which keep the older snapshot meanwhile.
@@ -157,24 +158,23 @@ public final class ArchiveHost {
         }
 
         @Override
-        public CompletableFuture<Void> putEntries(GroupId group, long afterIndex, long throughIndex) {
+        public Supplier<?> putEntries(GroupId group, long afterIndex, long throughIndex) {
             return upload(group, leader -> {
-                        archive.of(group)
-                                .putEntries(
-                                        afterIndex,
-                                        throughIndex,
-                                        (first, last, maxBytes) -> entriesOf(leader, first, last, maxBytes));
-                        return true;
-                    })
-                    .thenAccept(done -> {});
+                archive.of(group)
+                        .putEntries(
+                                afterIndex,
+                                throughIndex,
+                                (first, last, maxBytes) -> entriesOf(leader, first, last, maxBytes));
+                return true;
+            });
         }
 
-        private <T> CompletableFuture<T> upload(GroupId group, Function<Replica<?>, T> work) {
-            return call(
+        private <T> Supplier<T> upload(GroupId group, Function<Replica<?>, T> work) {
+            return awaited(call(
                     group,
                     UPLOAD_PATIENCE_MS,
-                    (leader, reply) ->
-                            world.scripts.start(leader.machine, () -> attempt(() -> reply.accept(work.apply(leader)))));
+                    (leader, reply) -> world.scripts.start(
+                            leader.machine, () -> attempt(() -> reply.accept(work.apply(leader))))));
         }
 
         private <T> CompletableFuture<T> call(
@@ -208,9 +208,8 @@ public final class ArchiveHost {
                             () -> from.after(300, failed));
         }
 
-        @Override
-        public <T> T await(CompletableFuture<T> answer) {
-            return world.scripts.await(answer);
+        private <T> Supplier<T> awaited(CompletableFuture<T> answer) {
+            return () -> world.scripts.await(answer);
         }
     }
 
