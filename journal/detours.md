@@ -30,6 +30,8 @@ The server's signs of life are not used: through a proxy that is cut one way, th
 
 A link that answers costs no packet. A long poll costs up to three pings, and a dead node about two calls a second from each of its callers. A client or node never asks more than three others at once, whatever the cluster's size.
 
+A link has healed once its probes have been answered at once for 3 s. At first any answer counted, and a link that was down for 700 ms in each 1,400 was taken again and again, since TCP's resends got each probe through.
+
 ## Measured
 
 Six one-core nodes in network namespaces on one machine, which other work kept 90% busy. 60,000 events/s in requests of 200, a fifth of them from the Java client, through a guarded ramp. The link was cut by a packet filter for 25 s before, and 20 s after.

@@ -33,4 +33,4 @@ A trace of handovers between warm two-core nodes, at 200,000 events/s, shows whe
 | The new leader starts its threads, and commits its first entry | 11 to 19 |
 | The log's barrier | 1 to 3 |
 
-That trace had a draining leader cut its last entry at once. A wait for the routers' beat came on top, of up to 25 ms on small machines, and is gone: for 120 ms after a log has turned events away, a router looks for its successor every 3 ms, and pauses for at most 10 ms between tries.
+Two waits for a beat came on top, of up to 25 ms each on small machines, and are gone. A draining leader cuts its last entry at once. And for 120 ms after a log has turned events away, a router looks for its successor every 3 ms, and pauses for at most 10 ms between tries.

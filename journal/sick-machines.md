@@ -65,8 +65,20 @@ A spell that lasts for six seconds is a stutter, and nothing can tell them apart
 - **Each caller sees loss in nearly every second.** I counted 40 calls a second. But the next call's packets make up for a lost one at once, and only a few end in the timeout of 200 ms: in about a third of the seconds. Only all callers together see it.
 - **The same evidence should keep a node sick.** Once it leads nothing it has one or two callers, so a lossy node seemed well, and would have been given a log again.
 
+## What a second pass of tests found
+
+All of these were on three nodes, or on cores that other work kept busy. The first tests had six, and quiet ones.
+
+| Found | Cause | Change |
+| --- | --- | --- |
+| All of a sick or stopping node's groups went to one node | Successors were ranked by CPU wherever that was over 60%, and a few points decided. | By how much they lead, unless one would be saturated |
+| A node that led every group was never found | Its senders had no other leader to compare it with. | A lone leader is held to the 150 ms alone. Two senders must still agree. |
+| 5% of loss took 34 s among three nodes | Four connections seldom lose packets in six seconds of eight. | Up to four nodes, waits 250 ms apart count apart. A node's own waits count against it too, if nobody else waits for the same peer. |
+| One client that could reach one node of six barred two others from leading | The reports came in different rounds, so the first two were under the limit. And the only client is "most clients". | Reports wait 2 s for each other, too many undo all, and the detours must carry a tenth of the node's events. |
+| `/readyz` flapped when control's leader changed | The new one takes a moment to find the same. | A node keeps its verdict for 6 s. |
+
 ## Limits
 
-- A node needs callers that can compare it with another. One that leads every group of a three-node cluster has none. Among three simulated nodes, loss took 6 to 14 s to find, and over a minute when the lossy one led four groups of five.
+- The pauses of a node that leads every group go unnoticed if only Java clients send, since those do not report.
 - A stall of under 150 ms is left alone.
 - Senders that keep their connections, with no balancer between, go on using a sick gateway.

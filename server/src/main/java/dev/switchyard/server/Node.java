@@ -193,7 +193,9 @@ public final class Node implements AutoCloseable {
         keep(new Loop("complaints")).every(1000, () -> {
             if (atThirdVersion.getAsBoolean()) {
                 var now = new Complainant.Circumstances(
-                        detours.taken().keySet(), clientReach.mostDetour(), ownCpu.look());
+                        detours.taken().keySet(),
+                        clientReach.mostDetour(gauge.strain().intakeBytes()),
+                        ownCpu.look());
                 complainant.complain(now, control::members, caller);
             }
         });

@@ -29,8 +29,8 @@ public final class Complainant {
     private static final double OVERWORKED_CPU = 0.85;
 
     private final String node;
-    private final CallTails followers = new CallTails();
-    private final CallTails leaders = new CallTails();
+    private final CallTails followers = CallTails.ofFollowers();
+    private final CallTails leaders = CallTails.ofLeaders();
 
     /**
      * What else there is to tell.

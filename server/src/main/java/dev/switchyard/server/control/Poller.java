@@ -38,6 +38,10 @@ final class Poller implements AutoCloseable {
 
     private static final long PULSE_MS = 100;
     private static final long PEEK_EVERY_MS = 500;
+
+    /** Long enough for a new leader of control to find the same. */
+    private static final long STALLS_FOR_MS = 6_000;
+
     private static final int PEEKS = 6;
     private static final Duration POLL_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration PEEK_TIMEOUT = Duration.ofSeconds(2);
@@ -59,7 +63,7 @@ final class Poller implements AutoCloseable {
 
     private volatile Set<String> fullNodes = Set.of();
     private volatile boolean disksAreAmple = true;
-    private volatile boolean stalls;
+    private volatile long stallsUntilMs;
     private @Nullable ScheduledFuture<?> nextPulse;
     private long searchAtMs;
     private long peekAtMs;
@@ -109,7 +113,7 @@ final class Poller implements AutoCloseable {
     }
 
     boolean stalls() {
-        return stalls;
+        return Loops.nowMs() < stallsUntilMs;
     }
 
     /** Asks a few other nodes for their copies, and completes when each has answered or failed. */
@@ -241,7 +245,9 @@ final class Poller implements AutoCloseable {
             steward.run(List.of(in.getJson(ReplicaInstruction[].class)));
             fullNodes = Set.of(in.getJson(String[].class));
             disksAreAmple = in.hasMore() && in.getBoolean(); // Release 0.5 neither sends nor reads it.
-            stalls = in.hasMore() && in.getBoolean();
+            if (in.hasMore() && in.getBoolean()) {
+                stallsUntilMs = Loops.nowMs() + STALLS_FOR_MS;
+            }
         }
     }
 

@@ -13,8 +13,12 @@ public final class ClientReach {
     /** Clients call a node that leads nothing only every 10 s, for their watches. */
     private static final int LOOKS_TO_FORGET = 15;
 
+    /** Detours that carry less than this part of a node's events are not worth a handover. */
+    private static final int INTAKE_PART = 10;
+
     private final LongAdder served = new LongAdder();
     private final LongAdder delivered = new LongAdder();
+    private final LongAdder deliveredBytes = new LongAdder();
     private int detouredLooks;
     private int quietLooks;
 
@@ -35,19 +39,27 @@ public final class ClientReach {
     }
 
     /** One of those calls came by a detour. */
-    void delivered() {
+    void delivered(int bytes) {
+        deliveredBytes.add(bytes);
         delivered.increment();
     }
 
-    /** One thread calls it, once a second. */
-    public boolean mostDetour() {
+    /**
+     * One thread calls it, once a second.
+     *
+     * @param intakeBytes what its leaders are sent in a second, by any way
+     */
+    public boolean mostDetour(long intakeBytes) {
         long detoured = delivered.sumThenReset();
         long all = served.sumThenReset();
-        if (2 * detoured > all) {
+        boolean weighs = INTAKE_PART * deliveredBytes.sumThenReset() >= intakeBytes;
+        if (2 * detoured > all && weighs) {
             detouredLooks = Math.min(LOOKS_TO_BE_SURE, detouredLooks + 1);
             quietLooks = 0;
-        } else if (++quietLooks >= LOOKS_TO_FORGET || (all > 0 && detouredLooks < LOOKS_TO_BE_SURE)) {
+        } else if (++quietLooks >= LOOKS_TO_FORGET) {
             detouredLooks = 0;
+        } else if (all > 0) {
+            detouredLooks = Math.max(0, detouredLooks - 1);
         }
         return detouredLooks == LOOKS_TO_BE_SURE;
     }

@@ -51,7 +51,7 @@ public final class Forwarder {
         peerPort.register(Forwarded.DELIVER, request -> {
             Forwarded call = Forwarded.decode(request);
             if (call.method() != Forwarded.PING) {
-                reach.delivered();
+                reach.delivered(call.body().length());
             }
             return clientPort.callHere(call.method(), call.body());
         });

@@ -143,7 +143,9 @@ final class Leadership implements CommitLine.Subscriber {
     /** Takes no more runs until the handover has ended, and completes once those that it has are answered. */
     CompletableFuture<Void> drain(CompletableFuture<?> handover) {
         var unused = handover.whenCompleteAsync((done, failure) -> unanswered.reopen(), source.loop());
-        return unanswered.drain();
+        CompletableFuture<Void> drained = unanswered.drain();
+        poll();
+        return drained;
     }
 
     boolean isCurrent() {
@@ -173,7 +175,8 @@ final class Leadership implements CommitLine.Subscriber {
         }
         long nowMs = Loop.nowMs();
         leader.limitUnapplied(UNAPPLIED_BYTES / Math.max(1, node.leading().get()));
-        long dueMs = leader.poll(node.timeline().get(), cadence(), nowMs);
+        // While it drains, no more runs can come, and all senders wait for its last entry.
+        long dueMs = leader.poll(node.timeline().get(), unanswered.isDraining() ? Cadence.of(0) : cadence(), nowMs);
         if (dueMs < timerAtMs) {
             if (timer != null) {
                 timer.cancel(false);

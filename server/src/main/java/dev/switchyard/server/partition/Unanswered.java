@@ -37,6 +37,10 @@ final class Unanswered {
         return drained;
     }
 
+    boolean isDraining() {
+        return drained != null;
+    }
+
     void reopen() {
         drained = null;
     }

@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 class ClientReachTest {
     private final ClientReach reach = new ClientReach();
     private final List<RpcHandler> handlers = new ArrayList<>();
+    private long intakeBytes;
 
     ClientReachTest() {
         reach.counting((method, handler) -> handlers.add(handler)).register(1, CompletableFuture::completedFuture);
@@ -24,10 +25,16 @@ class ClientReachTest {
                 .mapToObj(second -> {
                     IntStream.range(0, direct + detoured)
                             .forEach(call -> handlers.get(0).handle(Bytes.EMPTY));
-                    IntStream.range(0, detoured).forEach(call -> reach.delivered());
-                    return reach.mostDetour();
+                    IntStream.range(0, detoured).forEach(call -> reach.delivered(1_000));
+                    return reach.mostDetour(intakeBytes);
                 })
                 .toList();
+    }
+
+    @Test
+    void theOnlyClientCountsForNothingBesideManyEventsByHttp() {
+        intakeBytes = 1_000_000;
+        assertThat(seconds(30, 0, 40)).containsOnly(false);
     }
 
     @Test
@@ -42,6 +49,6 @@ class ClientReachTest {
             assertThat(seconds(10, 0, 0)).containsOnly(true);
             seconds(1, 0, 1);
         }
-        assertThat(seconds(20, 1, 0)).endsWith(false);
+        assertThat(seconds(20, 1, 0)).containsOnly(false);
     }
 }

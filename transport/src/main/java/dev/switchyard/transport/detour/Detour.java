@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 final class Detour {
     private static final long PROBE_EVERY_MS = 500;
 
+    /** A probe that takes this much longer than the quickest was lost, and got through when TCP sent it again. */
+    private static final long RESENT_MS = 150;
+
     final String via;
     private final String address;
     private final DirectRpc probes;
@@ -22,6 +25,7 @@ final class Detour {
     private long probedMs;
     private long cutMs;
     private long answeredMs;
+    private long quickestMs = Long.MAX_VALUE;
 
     Detour(String address, String via, DirectRpc probes, long nowMs) {
         this.address = address;
@@ -46,9 +50,11 @@ final class Detour {
         open.forEach(call -> call.completeExceptionally(failure));
     }
 
-    /** Call it at each tick. Returns for how long every direct probe has been answered; 0 if the last one was not. */
+    /** Call it at each tick. Returns for how long every direct probe has been answered at once; 0 if the last one was not. */
     long probe(long nowMs) {
         if (probe != null && probe.isAnswered()) {
+            quickestMs = Math.min(quickestMs, nowMs - probedMs);
+            cutMs = nowMs - probedMs >= quickestMs + RESENT_MS ? nowMs : cutMs;
             answeredMs = nowMs;
             probe = null;
         } else if (probe != null && probe.hasFailed()) {

@@ -26,6 +26,7 @@ class DetoursTest {
 
     private FakeNetwork network;
     private FakeNetwork.Caller direct;
+    private FakeNetwork.Caller probes;
     private Detours detours;
     private Rpc rpc;
     private boolean callsTarget = true;
@@ -38,7 +39,8 @@ class DetoursTest {
         network = new FakeNetwork(seed.getCurrentRepetition());
         network.oneWayMs = seed.getCurrentRepetition() % 5 == 0 ? 35 : 1;
         direct = network.new Caller(SELF);
-        detours = new Detours(network.new Caller(SELF), SELF, () -> network.nowMs);
+        probes = network.new Caller(SELF);
+        detours = new Detours(probes, SELF, () -> network.nowMs);
         rpc = detours.around(direct);
         network.every(Detours.TICK_MS, SELF, detours::tick);
         network.every(100, SELF, () -> NODES.forEach(this::call));
@@ -150,6 +152,18 @@ class DetoursTest {
             network.run(10_000);
         }
         assertGaps(2, 900);
+    }
+
+    @RepeatedTest(SEEDS)
+    void aLinkWhoseCutsAreShortEnoughForTcpToBridgeHasNotHealed() {
+        network.cut(SELF, TARGET);
+        network.run(2_000);
+        network.cuts.clear();
+        for (int phase = 0; phase < 40; phase++) {
+            probes.queuedMs.put(TARGET, phase % 2 * 600L);
+            network.run(700);
+            assertThat(detours.taken()).containsOnlyKeys(TARGET);
+        }
     }
 
     @RepeatedTest(SEEDS)

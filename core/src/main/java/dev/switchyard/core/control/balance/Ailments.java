@@ -1,6 +1,7 @@
 package dev.switchyard.core.control.balance;
 
 import dev.switchyard.core.control.balance.Stalls.Proof;
+import dev.switchyard.core.control.balance.Stalls.Role;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.protocol.GroupId;
@@ -13,7 +14,7 @@ import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -28,8 +29,10 @@ public final class Ailments {
     /** Lost packets leave a quiet spell now and then. */
     private static final long WELL_AFTER_MS = 15_000;
 
-    /** In a larger cluster, the grid gives a leader about this many. */
-    private static final int MOST_CALLERS = 32;
+    /** The grid gives a leader only some of the nodes as callers. */
+    private static final int MOST_TO_AGREE = 8;
+
+    private static final long UNREACHED_FOR_MS = 2_000;
 
     /** Ranks a node that is out of reach among those that are late. */
     private static final int UNREACHED_MS = 1_000;
@@ -58,6 +61,7 @@ public final class Ailments {
     /** When each of those last gave any sign of its sickness. */
     private final Map<String, Long> seenMs = new HashMap<>();
 
+    private final Map<String, Long> unreachedSinceMs = new HashMap<>();
     private double barMs;
     private long barEndsMs = Long.MIN_VALUE;
 
@@ -71,7 +75,9 @@ public final class Ailments {
         sick.values()
                 .removeIf(each -> nowMs - seenMs.getOrDefault(each.node, nowMs) >= WELL_AFTER_MS
                         || census.up(each.node, nowMs) == null);
-        if (!heard.isEmpty()) {
+        if (heard.isEmpty()) {
+            unreachedSinceMs.clear();
+        } else {
             admit(
                     new Hearing(roster, census, history, nowMs).findings(),
                     mostSick(roster.seats().size()),
@@ -164,57 +170,76 @@ public final class Ailments {
 
         /** A node that loses packets finds others late. So those with most witnesses go first, and a sick one's word is left out. */
         private void findStalling(Map<String, Ailment> found) {
-            Map<String, Stalls> charged = new TreeMap<>();
-            heard.forEach((witness, last) -> {
-                BiConsumer<LongWaits, Boolean> add =
-                        (waits, asFollower) -> charged.computeIfAbsent(waits.getNode(), first -> new Stalls())
-                                .add(witness, asFollower, waits, last.atMs);
-                last.complaints.getLateFollowersList().forEach(waits -> add.accept(waits, true));
-                last.complaints.getLateLeadersList().forEach(waits -> add.accept(waits, false));
-            });
+            Map<String, Stalls> charged = charges();
             charged.values()
-                    .removeIf(stalls -> stalls.lengthMs(Proof.SLIGHT, sendersToAgree(), nowMs)
-                            .isEmpty());
-            charged.keySet().forEach(node -> seenMs.replace(node, nowMs));
+                    .removeIf(stalls -> stalls.lengthMs(Proof.SLIGHT, nowMs).isEmpty());
             Set<String> doubted = new HashSet<>(sick.keySet());
+            doubted.removeAll(charged.keySet());
             List<Map.Entry<String, Stalls>> inTurn = new ArrayList<>(charged.entrySet());
-            inTurn.sort(
-                    Comparator.comparingInt(each -> -each.getValue().witnesses().size()));
+            inTurn.sort(Comparator.<Map.Entry<String, Stalls>>comparingInt(each ->
+                            -each.getValue().notAs(Role.CALLER).witnesses().size())
+                    .thenComparing(each -> !isSick(each.getKey())));
             for (Map.Entry<String, Stalls> each : inTurn) {
                 String node = each.getKey();
-                stallMs(node, each.getValue().without(doubted)).ifPresent(ms -> {
-                    found.put(
-                            node,
-                            new Ailment(
-                                    node,
-                                    ms,
-                                    true,
-                                    "keeps stalling, so that its callers wait about " + ms + " ms. " + ADVICE,
-                                    nowMs));
+                Stalls stalls = each.getValue().without(doubted);
+                if (isSick(node) && stalls.lengthMs(Proof.SLIGHT, nowMs).isPresent()) {
+                    seenMs.put(node, nowMs);
+                    doubted.add(node);
+                }
+                stallMs(node, stalls).ifPresent(ms -> {
+                    String what = "keeps stalling, so that its callers wait about " + ms + " ms. " + ADVICE;
+                    found.put(node, new Ailment(node, ms, true, what, nowMs));
                     doubted.add(node);
                 });
             }
         }
 
-        private OptionalInt stallMs(String node, Stalls all) {
-            Heard own = heard.get(node);
-            if (!isSick(node) && ((own != null && own.complaints.getOverworked()) || isStarting(node))) {
-                return OptionalInt.empty();
+        private Map<String, Stalls> charges() {
+            int nodes = roster.seats().size();
+            Map<String, Stalls> charged = new TreeMap<>();
+            Function<String, Stalls> of = node -> charged.computeIfAbsent(node, first -> new Stalls(nodes));
+            heard.forEach((caller, last) -> {
+                last.complaints
+                        .getLateFollowersList()
+                        .forEach(waits -> of.apply(waits.getNode()).add(caller, Role.FOLLOWER, waits, last.atMs));
+                last.complaints
+                        .getLateLeadersList()
+                        .forEach(waits -> of.apply(waits.getNode()).add(caller, Role.LEADER, waits, last.atMs));
+            });
+            if (nodes <= Stalls.FEW_NODES) {
+                // A lost packet may be the fault of either end.
+                heard.forEach((caller, last) -> Stream.concat(
+                                last.complaints.getLateFollowersList().stream(),
+                                last.complaints.getLateLeadersList().stream())
+                        .filter(waits -> !isExcused(waits.getNode()))
+                        .filter(waits -> of.apply(waits.getNode())
+                                .notAs(Role.CALLER)
+                                .without(Set.of(caller))
+                                .witnesses()
+                                .isEmpty())
+                        .forEach(waits -> of.apply(caller).add(waits.getNode(), Role.CALLER, waits, last.atMs)));
             }
-            Stalls stalls = all.asFollower().witnesses().isEmpty() && mayBeItsLogs(node) ? all.asFollower() : all;
-            // A single witness may have a bad link of its own, so it is believed only if there can be no other.
-            Set<String> witnesses = stalls.witnesses();
-            if (witnesses.size() > 1) {
-                return stalls.lengthMs(Proof.USUAL, sendersToAgree(), nowMs);
-            }
-            return witnesses.equals(leadersOf(node))
-                    ? stalls.lengthMs(Proof.OF_ONE_WITNESS, sendersToAgree(), nowMs)
-                    : OptionalInt.empty();
+            return charged;
         }
 
-        /** Among many senders, one or another loses a packet in every second. */
-        private int sendersToAgree() {
-            return Math.max(1, Math.min(roster.seats().size(), MOST_CALLERS) / 8);
+        private boolean isExcused(String node) {
+            Heard own = heard.get(node);
+            return (own != null && own.complaints.getOverworked()) || isStarting(node);
+        }
+
+        private OptionalInt stallMs(String node, Stalls all) {
+            if (!isSick(node) && isExcused(node)) {
+                return OptionalInt.empty();
+            }
+            Stalls asFollower = all.asFollower();
+            Stalls stalls = asFollower.witnesses().isEmpty() && mayBeItsLogs(node) ? all.notAs(Role.LEADER) : all;
+            if (stalls.witnesses().size() > 1) {
+                return stalls.lengthMs(Proof.USUAL, nowMs);
+            }
+            // A single witness may have a bad link of its own, so it is believed only if there can be no other.
+            return asFollower.witnesses().equals(leadersOf(node))
+                    ? asFollower.lengthMs(Proof.OF_ONE_WITNESS, nowMs)
+                    : OptionalInt.empty();
         }
 
         private Set<String> leadersOf(String node) {
@@ -225,22 +250,39 @@ public final class Ailments {
                     .collect(Collectors.toSet());
         }
 
+        /** If more are out of reach than may give way, the fault is the callers'. So each waits a moment for the others' reports. */
         private void findUnreached(Map<String, Ailment> found) {
-            BiConsumer<String, String> add =
-                    (node, what) -> found.putIfAbsent(node, new Ailment(node, UNREACHED_MS, false, what, nowMs));
+            Map<String, String> unreached = unreached();
+            unreachedSinceMs.keySet().retainAll(unreached.keySet());
+            if (unreached.size() > mostSick(roster.seats().size())) {
+                unreachedSinceMs.clear();
+                sick.values().removeIf(each -> !each.stalls);
+                return;
+            }
+            unreached.forEach((node, what) -> {
+                if (nowMs - unreachedSinceMs.computeIfAbsent(node, first -> nowMs) >= UNREACHED_FOR_MS) {
+                    found.putIfAbsent(node, new Ailment(node, UNREACHED_MS, false, what, nowMs));
+                }
+            });
+        }
+
+        /** With words that can follow each name. */
+        private Map<String, String> unreached() {
+            Map<String, String> unreached = new TreeMap<>();
             Map<String, Integer> callers = new TreeMap<>();
             heard.forEach((node, last) -> {
                 last.complaints.getDetoursList().forEach(to -> callers.merge(to, 1, Integer::sum));
                 if (last.complaints.getClientsDetour()) {
-                    add.accept(
+                    unreached.put(
                             node,
                             "is reached by most Java clients only through other nodes. Check the way to its client port.");
                 }
             });
-            int many = Math.max(2, Math.min(roster.seats().size(), MOST_CALLERS / 2) / 2);
+            int many = Math.max(2, Math.min(MOST_TO_AGREE, roster.seats().size() / 2));
             callers.values().removeIf(count -> count < many);
             callers.forEach((node, count) ->
-                    add.accept(node, "is reached by " + count + " nodes only through others. Check its network."));
+                    unreached.put(node, "is reached by " + count + " nodes only through others. Check its network."));
+            return unreached;
         }
 
         /** Catching up and compiling end by themselves. */
@@ -250,13 +292,14 @@ public final class Ailments {
                     || census.warmingUp(node, nowMs);
         }
 
-        /** A leader that is new, or that is sent far more than the others, would be as late on any machine. */
+        /** A leader that is new, or that is sent far more than the others, would be as late on any machine. But one that follows nobody has only its senders to tell. */
         private boolean mayBeItsLogs(String node) {
             double meanIntake = census.allUp(nowMs).stream()
                     .mapToLong(each -> census.intakeOf(each.beat().member().name(), nowMs))
                     .average()
                     .orElse(0);
-            return history.isNewToLeading(node, nowMs) || census.intakeOf(node, nowMs) > WORSE * meanIntake;
+            return (history.isNewToLeading(node, nowMs) || census.intakeOf(node, nowMs) > WORSE * meanIntake)
+                    && !leadersOf(node).isEmpty();
         }
     }
 }

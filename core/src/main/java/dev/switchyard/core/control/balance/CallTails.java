@@ -27,6 +27,23 @@ public final class CallTails {
 
     private final Map<String, Callee> callees = new TreeMap<>();
 
+    /** For a second in which it called only one node. */
+    private final double loneBarMs;
+
+    private CallTails(double loneBarMs) {
+        this.loneBarMs = loneBarMs;
+    }
+
+    /** One leader's word can be enough against a follower, so that needs a comparison. */
+    public static CallTails ofFollowers() {
+        return new CallTails(Double.MAX_VALUE);
+    }
+
+    /** One node may lead every log. It takes several senders to accuse it, and they do not all pause at once. */
+    public static CallTails ofLeaders() {
+        return new CallTails(Stalls.LEAST_WAIT_MS);
+    }
+
     private record Wait(int ms, long endedMs) {}
 
     private static final class Callee {
@@ -64,7 +81,7 @@ public final class CallTails {
                 .toArray();
         // The median of the others, for any node that could pass the bar.
         double barMs = longestMs.length < 2
-                ? Double.MAX_VALUE
+                ? loneBarMs
                 : Math.max(Stalls.LEAST_WAIT_MS, STANDS_OUT * longestMs[(longestMs.length - 1) / 2]);
         for (Callee callee : callees.values()) {
             if (callee.longestMs >= barMs) {

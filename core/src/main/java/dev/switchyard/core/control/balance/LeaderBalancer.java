@@ -147,7 +147,10 @@ public final class LeaderBalancer {
         boolean mustLeave = mustLeave(node);
         boolean leaves = mustLeave || (ailments.isSick(node) && !patching);
         boolean crowded = roster.seats().size() >= LARGE_CLUSTER && groups.contains(GroupId.LEDGER);
-        for (GroupId group : groups) {
+        // Control goes last, since its next leader would have to find the same again.
+        for (GroupId group : groups.stream()
+                .sorted(Comparator.comparing(GroupId.CONTROL::equals))
+                .toList()) {
             if ((leaves || (crowded && group.equals(GroupId.CONTROL)))
                     && given(node) < FORCED_FROM_A_NODE
                     && history.isHeard(node, nowMs)) {
@@ -167,16 +170,18 @@ public final class LeaderBalancer {
         planned.forEach(handover -> history.handed(handover.from(), handover.to(), nowMs));
     }
 
-    /** To the best of the followers. One that has just been given a log by an earlier round does not show it yet. */
+    /** To the follower that leads least, unless it would be saturated. One that has just been given a log by an earlier round does not show it yet. */
     private void handOver(GroupId group, String from, Predicate<Handover> allowed) {
         leaders.handovers(group, from).stream()
                 .filter(allowed)
                 .min(Comparator.<Handover, Boolean>comparing(next -> ailments.isSick(next.to()))
                         .thenComparing(next -> !census.isWarm(next.to(), nowMs))
                         .thenComparing(this::wouldCrowd)
+                        .thenComparing(next -> busyShareAfter(next) > MOST_CPU && !readTheSameCores(next.to(), from))
+                        .thenComparingInt(next -> leaders.count(next.to()))
                         .thenComparing(next -> !history.isHeard(next.to(), nowMs))
-                        .thenComparingDouble(next -> Math.max(BUSY_CPU, busyShareAfter(next)))
-                        .thenComparingInt(next -> leaders.count(next.to())))
+                        .thenComparingInt(next -> leaders.kept(next.to()) + taken.getOrDefault(next.to(), 0))
+                        .thenComparingDouble(this::busyShareAfter))
                 .ifPresent(this::order);
     }
 

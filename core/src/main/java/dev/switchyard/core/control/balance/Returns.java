@@ -22,8 +22,8 @@ public final class Returns {
     /** Longer than the wait for a calm moment. If it has been given no leader by then, none fits. */
     private static final long MOST_OWED_MS = 20_000;
 
-    /** For a new leader's workers to replay, and for a warm-up that has yet to show in a heartbeat. */
-    private static final long QUIET_MS = 3_000;
+    /** For a new leader to compile its code and replay, and for a warm-up that has yet to show in a heartbeat. */
+    private static final long QUIET_MS = 7_000;
 
     private static final class Return {
         final long sinceMs;

@@ -3,6 +3,7 @@ package dev.switchyard.core.control.balance;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -44,14 +45,33 @@ final class Stalls {
     /** One wait proves little of a witness. */
     private static final int WAITS_OF_A_WITNESS = 2;
 
-    private record Wait(String witness, boolean asFollower, int ms, long endedMs) {}
+    /** Up to this many nodes, there are too few callers for one of them to lose a packet in nearly every second. */
+    static final int FEW_NODES = 4;
 
+    /** So there, waits that end this far apart count apart. */
+    private static final int MOMENT_MS = 250;
+
+    /** In a larger cluster, the grid gives a leader about this many. */
+    private static final int MOST_CALLERS = 32;
+
+    enum Role {
+        FOLLOWER,
+        LEADER,
+        /** The node itself waited, for a witness that nobody else waits for. */
+        CALLER
+    }
+
+    private record Wait(String witness, Role role, int ms, long endedMs) {}
+
+    private final int nodes;
     private final List<Wait> waits = new ArrayList<>();
 
-    /** @param asFollower whether the witness leads a group that the node follows, or else sends it events */
-    void add(String witness, boolean asFollower, LongWaits said, long saidMs) {
-        said.getWaitsList()
-                .forEach(wait -> waits.add(new Wait(witness, asFollower, wait.getMs(), saidMs - wait.getAgoMs())));
+    Stalls(int nodes) {
+        this.nodes = nodes;
+    }
+
+    void add(String witness, Role role, LongWaits said, long saidMs) {
+        said.getWaitsList().forEach(wait -> waits.add(new Wait(witness, role, wait.getMs(), saidMs - wait.getAgoMs())));
     }
 
     /** Leaves out the word of some. */
@@ -59,12 +79,16 @@ final class Stalls {
         return only(wait -> !witnesses.contains(wait.witness));
     }
 
+    Stalls notAs(Role role) {
+        return only(wait -> wait.role != role);
+    }
+
     Stalls asFollower() {
-        return only(Wait::asFollower);
+        return only(wait -> wait.role == Role.FOLLOWER);
     }
 
     private Stalls only(Predicate<Wait> kept) {
-        Stalls some = new Stalls();
+        Stalls some = new Stalls(nodes);
         waits.stream().filter(kept).forEach(some.waits::add);
         return some;
     }
@@ -76,28 +100,37 @@ final class Stalls {
         return new TreeSet<>(counts.keySet());
     }
 
-    /**
-     * The usual length of its stalls, if it keeps having them.
-     *
-     * @param senders how many of the nodes that send it events must have waited in a second, if none of its leaders has
-     */
-    OptionalInt lengthMs(Proof proof, int senders, long nowMs) {
+    /** The usual length of its stalls, if it keeps having them. */
+    OptionalInt lengthMs(Proof proof, long nowMs) {
         return proof.rules.stream()
-                .map(rule -> lengthMs(rule, senders, nowMs))
+                .map(rule -> lengthMs(rule, nowMs))
                 .flatMapToInt(OptionalInt::stream)
                 .max();
     }
 
-    private OptionalInt lengthMs(Rule rule, int senders, long nowMs) {
-        int[] lengthsMs = waits.stream()
+    private OptionalInt lengthMs(Rule rule, long nowMs) {
+        // Among many senders, one or another loses a packet in every second.
+        int senders = Math.max(1, Math.min(nodes, MOST_CALLERS) / 8);
+        int apartMs = nodes <= FEW_NODES ? MOMENT_MS : 1000;
+        List<Wait> counted = waits.stream()
                 .filter(wait -> wait.ms >= rule.leastMs && nowMs - wait.endedMs <= rule.spanMs)
-                .collect(Collectors.groupingBy(wait -> Math.floorDiv(wait.endedMs, 1000)))
-                .values()
-                .stream()
-                .filter(second -> second.size() >= senders || second.stream().anyMatch(Wait::asFollower))
-                .mapToInt(second -> second.stream().mapToInt(Wait::ms).max().orElseThrow())
-                .sorted()
-                .toArray();
+                .toList();
+        // However many there are, a burst is no stutter.
+        LongSummaryStatistics ends = counted.stream().mapToLong(Wait::endedMs).summaryStatistics();
+        if (counted.isEmpty() || ends.getMax() - ends.getMin() < 1000L * (rule.seconds - 2)) {
+            return OptionalInt.empty();
+        }
+        int[] lengthsMs =
+                counted.stream()
+                        .collect(Collectors.groupingBy(wait -> Math.floorDiv(wait.endedMs, apartMs)))
+                        .values()
+                        .stream()
+                        .filter(together -> together.size() >= senders
+                                || together.stream().anyMatch(wait -> wait.role == Role.FOLLOWER))
+                        .mapToInt(together ->
+                                together.stream().mapToInt(Wait::ms).max().orElseThrow())
+                        .sorted()
+                        .toArray();
         return lengthsMs.length < rule.seconds ? OptionalInt.empty() : OptionalInt.of(lengthsMs[lengthsMs.length / 2]);
     }
 }

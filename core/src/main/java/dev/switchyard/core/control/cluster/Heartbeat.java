@@ -109,6 +109,11 @@ public record Heartbeat(
             double cpu, double urgentCpu, boolean slow, boolean slowOfLate, Map<GroupId, Long> intake, int logsWanted) {
         public static final Strain IDLE = new Strain(0, false, false);
 
+        /** Of all its logs together. */
+        public long intakeBytes() {
+            return intake.values().stream().mapToLong(bytes -> bytes).sum();
+        }
+
         /** Of a node that wants no more logs. */
         public Strain(double cpu, double urgentCpu, boolean slow, boolean slowOfLate, Map<GroupId, Long> intake) {
             this(cpu, urgentCpu, slow, slowOfLate, intake, 0);

@@ -204,9 +204,7 @@ public final class NodeReports {
 
     /** The bytes a second that the logs which it leads are sent. */
     public long intakeOf(String node, long nowMs) {
-        return strain(node, nowMs).intake().values().stream()
-                .mapToLong(bytes -> bytes)
-                .sum();
+        return strain(node, nowMs).intakeBytes();
     }
 
     public Heartbeat.Strain strain(String node, long nowMs) {

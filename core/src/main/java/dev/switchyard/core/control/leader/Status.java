@@ -166,7 +166,7 @@ public record Status(
      * @param diskLow whether it is so short of disk that it is given no replicas or leaders
      * @param memoryLow whether it is so short of memory for identities that it is given no partitions
      * @param slow whether its leaders have kept senders waiting of late, so that it leads less than its share
-     * @param warmingUp whether it has started in a busy cluster, and is still cold or has yet to get its leaders back
+     * @param warmingUp whether it has started in a busy cluster, and is still cold or has yet to get its leaders back. Release 0.6 refuses the field, so it is left out unless true, and is never true before cluster version 3.
      * @param limitsReached the accounts of its memory budget that were full in the last minute, and who paid
      * @param certificateExpires null without TLS, or while the node is down
      */
@@ -186,7 +186,7 @@ public record Status(
             boolean diskLow,
             boolean memoryLow,
             boolean slow,
-            boolean warmingUp,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean warmingUp,
             List<String> limitsReached,
             @Nullable Instant certificateExpires,
             List<IdleVersion> idleVersions) {}

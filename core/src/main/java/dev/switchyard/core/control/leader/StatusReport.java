@@ -26,6 +26,7 @@ import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.WorkerReport;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Release;
@@ -94,7 +95,7 @@ public record StatusReport(
                 Words.time(timeline.timeS()),
                 timeline.routing().newestNumber(),
                 config.revision(),
-                replicasCaughtUp && nodes.stream().noneMatch(Status.Node::warmingUp),
+                replicasCaughtUp && nodes.stream().noneMatch(node -> returns.isReturning(node.name(), census, nowMs)),
                 degraded == null && ledger == null ? "the ledger does not answer, so lag is missing" : degraded,
                 clockTrouble != null && clockTrouble.stopped() ? clockTrouble.message() : null,
                 warnings(nodes, groups),
@@ -413,7 +414,8 @@ public record StatusReport(
                     census.diskLow(name, nowMs),
                     census.shortOfMemory(name, nowMs),
                     census.strain(name, nowMs).slowOfLate() || ailments.isSick(name),
-                    returns.isReturning(name, census, nowMs),
+                    timeline.routing().clusterVersion() >= ClusterVersion.THIRD
+                            && returns.isReturning(name, census, nowMs),
                     heard == null ? List.of() : heard.beat().limitsReached(),
                     heard == null ? null : heard.beat().certificateExpires(),
                     heard == null ? List.of() : idleVersions(name)));

@@ -3,8 +3,12 @@ package dev.switchyard.core.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.balance.ReplicaInstruction;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Heartbeat.Strain;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.Release;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +22,7 @@ class PlannedWorkTest {
     private static final int COLD_S = 15;
 
     private long bytesPerLog = 5_000_000;
+    private int charterFormat = Charter.FORMAT;
 
     @ParameterizedTest
     @CsvSource({"3, 3", "6, 6", "12, 12", "3, 12", "6, 24"})
@@ -40,6 +45,18 @@ class PlannedWorkTest {
             assertThat(logsLedBy(rig, node)).isGreaterThanOrEqualTo(Math.max(1, share - 1));
             assertThat(rig.nowMs - warmMs).isLessThanOrEqualTo(share == 1 ? 20_000 : 60_000);
         }
+    }
+
+    @Test
+    void duringAnUpgradeItWaitsTooAndSaysNothingThatTheOldReleaseWouldRefuse() {
+        charterFormat = Charter.formatOf(ClusterVersion.SECOND);
+        Rig rig = settled(6, 6);
+        restart(rig, "n1");
+        rig.run(5);
+        assertThat(rig.status().clusterVersion()).isEqualTo(ClusterVersion.SECOND);
+        assertThat(rig.status().caughtUp()).isFalse();
+        assertThat(Json.MAPPER.valueToTree(rig.status()).findValues("warming_up"))
+                .isEmpty();
     }
 
     @Test
@@ -99,7 +116,11 @@ class PlannedWorkTest {
     }
 
     private Rig settled(int nodes, int logs) {
-        Rig rig = new Rig(Rig.members(nodes, 3), logs);
+        Rig rig = new Rig(charterFormat, Rig.members(nodes, 3), logs, logs, founded -> {
+            if (charterFormat != Charter.FORMAT) {
+                founded.releases.put("n0", new Release("0.6.0", ClusterVersion.FIRST, ClusterVersion.SECOND));
+            }
+        });
         rig.run(240);
         rig.gauge = node -> {
             Map<GroupId, Long> intake = new HashMap<>();

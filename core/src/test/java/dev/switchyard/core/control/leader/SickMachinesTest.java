@@ -2,8 +2,10 @@ package dev.switchyard.core.control.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.control.cluster.Heartbeat.Strain;
 import dev.switchyard.protocol.GroupId;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -21,10 +23,6 @@ class SickMachinesTest {
         return Stream.of(3, 6, 24).flatMap(nodes -> IntStream.range(0, 5).mapToObj(seed -> Arguments.of(nodes, seed)));
     }
 
-    static Stream<Arguments> largerClusters() {
-        return clusters().filter(each -> (int) each.get()[0] > 3);
-    }
-
     @ParameterizedTest
     @MethodSource("clusters")
     void oneThatStuttersGivesWayInTimeIsNamedAndLeadsAgainOnceItIsWell(int nodes, int seed) {
@@ -40,7 +38,7 @@ class SickMachinesTest {
     }
 
     @ParameterizedTest
-    @MethodSource("largerClusters")
+    @MethodSource("clusters")
     void soDoesOneThatLosesPackets(int nodes, int seed) {
         StallingMachines cluster = new StallingMachines(nodes, seed);
         String sick = cluster.anyLeader();
@@ -78,6 +76,17 @@ class SickMachinesTest {
             handovers += cluster.rig.handovers.size();
         }
         assertThat(handovers).isLessThan(23);
+    }
+
+    @Test
+    void andHardlyAnyAmongThree() {
+        int handovers = 0;
+        for (int seed = 1; seed <= 20; seed++) {
+            StallingMachines cluster = new StallingMachines(3, seed);
+            cluster.run(600);
+            handovers += cluster.rig.handovers.size();
+        }
+        assertThat(handovers).isLessThan(10);
     }
 
     @ParameterizedTest
@@ -139,14 +148,39 @@ class SickMachinesTest {
     void oneThatManyNodesCannotReachGivesWay() {
         StallingMachines cluster = new StallingMachines(6, 7);
         List.of("n2", "n3", "n4").forEach(node -> cluster.machines.get(node).adds = said -> said.addDetours("n1"));
-        assertGivesWay(cluster, "n1", 3);
+        assertGivesWay(cluster, "n1", 5);
     }
 
     @Test
     void oneThatItsClientsCannotReachGivesWay() {
         StallingMachines cluster = new StallingMachines(6, 7);
         cluster.machines.get("n1").adds = said -> said.setClientsDetour(true);
-        assertGivesWay(cluster, "n1", 3);
+        assertGivesWay(cluster, "n1", 5);
+    }
+
+    @Test
+    void aClientThatReachesOneNodeOnlyMovesNothingThoughTheReportsComeApart() {
+        StallingMachines cluster = new StallingMachines(6, 7);
+        for (String node : List.of("n1", "n2", "n3", "n4", "n5")) {
+            cluster.machines.get(node).adds = said -> said.setClientsDetour(true);
+            cluster.run(node.equals("n2") ? 1 : 0);
+        }
+        cluster.run(120);
+        assertThat(cluster.rig.handovers).isEmpty();
+    }
+
+    @Test
+    void oneThatLeadsEveryGroupGivesWayTooAndItsGroupsAreSpreadThoughTheTakersAreBusy() {
+        StallingMachines cluster = new StallingMachines(3, 8);
+        Strain saturated = new Strain(0.9, false, false);
+        cluster.rig.strains.putAll(Map.of("n1", new Strain(0.95, false, false), "n2", saturated));
+        cluster.rig.leaders.replaceAll((group, node) -> "n0");
+        cluster.run(2);
+        assertThat(cluster.rig.ledBy("n0")).hasSize(5);
+
+        cluster.machines.get("n0").stutterMs = 200;
+        assertGivesWay(cluster, "n0", IN_TIME_S + 3);
+        assertThat(cluster.rig.ledBy("n1")).hasSizeBetween(2, 3);
     }
 
     private static void assertGivesWay(StallingMachines cluster, String sick, int withinS) {

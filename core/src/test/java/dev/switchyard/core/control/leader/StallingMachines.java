@@ -36,8 +36,8 @@ final class StallingMachines {
     private int second;
 
     final class Machine {
-        private final CallTails followers = new CallTails();
-        private final CallTails leaders = new CallTails();
+        private final CallTails followers = CallTails.ofFollowers();
+        private final CallTails leaders = CallTails.ofLeaders();
         private double steal = 0.06 + 0.17 * Math.pow(random.nextDouble(), 5);
         private int spellEndS;
         private int longestMs;
@@ -119,7 +119,7 @@ final class StallingMachines {
             tails.answered(
                     callee,
                     wayMs + workMs + Math.max(lost ? RESEND_MS : 0, Math.max(from.longestMs, to.longestMs)),
-                    rig.nowMs - 500);
+                    rig.nowMs - (lost ? random.nextInt(1000) : 500));
         }
     }
 
