@@ -4,54 +4,60 @@
 Nodes sent each other 175 bytes for an event, which is most of Meterline's bill, and the log kept 37. The plan was that a gateway makes the stored block in one pass, and
 everyone else carries those bytes. The targets were half the CPU, 110 bytes between nodes and 28 in the log.
 
-**Result.** The bytes fell, and the CPU did not.
+**Result.** Blocks halve the bytes and cost CPU, so only a cluster in several zones sends them. In one zone, runs stay rows, and the CPU is about what it was. **Half the CPU is far from met.**
 
-| Meterline, an event | 0.6 | Now | Target |
-| --- | --- | --- | --- |
-| Bytes from a gateway to a leader | 104 | 54 | |
-| Bytes between three nodes in different zones, by addition | 175 | **99** | 110 |
-| The same in one zone, where fingerprints still travel | 175 | 131 | |
-| Bytes in the log | 36.9 | **31.2** | 28, missed |
-| The leader's thread, without the store of identities, ns | 129 | 98 | |
-| All CPU, on loopback | | **5 to 9% more**; 4% on top between zones | Half, missed |
+| Meterline, an event | 0.6 | One zone | Several zones | Target |
+| --- | --- | --- | --- | --- |
+| Bytes from a gateway to a leader | 104 | 104 | 54 | |
+| Bytes between three nodes, by addition | 175 | 164 | **99** | 110 |
+| Bytes in the log | 36.9 | 31.2 | 31.2 | 28, missed |
+| From JSON to the entry on one thread, ns | 533 | 500 | 636, and 140 more at the followers | Half, missed |
+| Of that, on the leader's thread | 136 | 112 | 107 | |
 
 ## What is built
 
-- **One format for the wire, the log, the worker and the archive.** A gateway turns each run that leaves its node into a block that defines its own names.
+- **One format for the wire, the log, the worker and the archive.** Between zones, a gateway turns each run that leaves its node into a block that defines its own names.
+  `-Dswitchyard.saveBytes` overrides the choice. System tests and `chaos` set it, since a node's own runs stay rows and so they meet both.
 - **A leader renumbers and copies.** It looks each distinct name up once for a run, and copies ids and values by column, a stretch of winners at a time.
   So that it need not read them, the numbers of an event's pieces now lie apart from their values.
 - **Ids are packed by their form:** a prefix, and characters of 4, 5 or 6 bits. That covers hex, UUIDs in either case or behind a prefix, ULIDs, base 62 and counters.
   No bit is lost, so an id's time needs no column: any replica can read it from the id. Fingerprints are still those of the text, so ids are spelled again for hashing.
 - **Rows stay inside a process, and between a Java client and its node.** Routers, inboxes and lists sort and pick rows as before. One class turns rows into columns, for a gateway and a leader alike.
   A client cannot send a block: its head is one that no row can have, so the check at the client port refuses it.
+- **Rows are judged in place.** Their names and ids are hashed where they lie, and the leader remembers its numbers for a gateway's pieces.
 - **Before `upgrade finalize`,** gateways send rows, and one class writes the older ids and rests from the same columns. The archive follows the blocks that it is given.
-- **Fingerprints travel to followers only within one zone.**
+- **Fingerprints travel to followers only where rows do.**
 - **A known layout is read in one flat loop,** whose steps expect a value like their last.
 
 ## By stage
 
-[Stages](blocks-from-the-gateway/Stages.java), with both builds [in turn](event-columns/InTurn.java) in one JVM. CPU ns an event on a crowded Xeon. Runs differ by a tenth, so compare only within a row's pair.
-Pack is paid for the two thirds that leave the node; the others go from rows to columns at the leader, for about 50 less than pack and open together.
+[Stages](blocks-from-the-gateway/Stages.java), with both builds [in turn](event-columns/InTurn.java) in one JVM. CPU ns an event on a crowded Xeon. Runs differ by a tenth, so compare only within one load.
+Pack is paid only for the two thirds that leave the node.
 
 | Load | Build | Decode | Sort | Pack | Open and hash | Judge | Cut | A follower's hashing | A job that reads two fields | Bytes sent; stored |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Meterline, runs of 2,000 | 0.6 | 251 | 62 | | 87 | 100 | 29 | 70 | 74 | 104; 36.9 |
-| | Now | 199 | 62 | 153 | 106 | 56 | 42 | 64 | 84 | 54; 31.2 |
-| One of 60 logs, runs of 20 | 0.6 | 264 | 120 | | | 204 | 34 | 59 | 78 | 131; 36.7 |
-| | Now | 186 | 120 | 252 | | 287 | 39 | 62 | 86 | 91; 31.0 |
+| Meterline, runs of 2,000 | 0.6 | 241 | 67 | | 89 | 102 | 34 | 73 | 79 | 104; 36.9 |
+| | Rows | 184 | 67 | | 137 | 69 | 43 | 68 | 80 | 104; 31.2 |
+| | Blocks | 189 | 67 | 162 | 111 | 65 | 42 | 69 | 89 | 54; 31.2 |
+| One of 60 logs, runs of 20 | 0.6 | 265 | 130 | | | 207 | 39 | 69 | 76 | 131; 36.7 |
+| | Rows | 197 | 128 | | | 248 | 54 | 71 | 87 | 131; 31.1 |
+| | Blocks | 198 | 127 | 285 | | 308 | 46 | 71 | 83 | 91; 31.1 |
 | The same, runs of 5 | 0.6 | 313 | 191 | | | 276 | 41 | 68 | 67 | 160; 36.7 |
-| | Now | 240 | 190 | 425 | | 576 | 59 | 73 | 81 | 127; 31.1 |
+| | Blocks | 240 | 190 | 425 | | 576 | 59 | 73 | 81 | 127; 31.1 |
 | One event a request, runs of 20 | 0.6 | 434 | 242 | | | 241 | 76 | 110 | 96 | 132; 43.0 |
-| | Now | 446 | 229 | 282 | | 345 | 91 | 117 | 108 | 92; 37.4 |
-| Small, varied senders, runs of 210 | 0.6 | 982 | 169 | | | 307 | 68 | 90 | 184 | 214; 138 |
-| | Now | 902 | 164 | 283 | | 256 | 78 | 92 | 199 | 171; 133 |
+| | Blocks | 446 | 229 | 282 | | 345 | 91 | 117 | 108 | 92; 37.4 |
+| Small, varied senders, runs of 210 | 0.6 | 1,085 | 169 | | | 318 | 65 | 96 | 199 | 214; 138 |
+| | Rows | 1,086 | 168 | | | 298 | 79 | 96 | 202 | 214; 133 |
+| | Blocks | 1,108 | 171 | 298 | | 277 | 79 | 91 | 216 | 171; 133 |
 
 The limit of decoding is 30, and of the next five together 40. A leader opens a short run on its own thread, so there that counts as judging.
-A block is never larger than its rows in these loads. In a short run, most of what is left is the definitions of its pieces, which rows carried too.
+A block is smaller than its rows in all these loads. In a short run, most of what is left is the definitions of its pieces, which rows carried too.
 
-In a cluster of three nodes at 350,000 events/s with one log, both builds at once on four crowded cores, by one profile each:
+## Blocks in every cluster, which lost
 
-| ns an event | 0.6 | Now |
+At first every gateway sent blocks, and a leader made one of any rows that it got. In a cluster of three nodes at 350,000 events/s with one log, both builds at once on four crowded cores, by one profile each:
+
+| ns an event | 0.6 | Blocks |
 | --- | --- | --- |
 | Scan, and pack `data` | 272 | 270 |
 | Sort by log | 35 | 47 |
@@ -71,10 +77,14 @@ Four clusters at once on 32 cores, [side by side](blocks-from-the-gateway/side-b
 | That with TLS, 1M/s | 3.84, 3.62, 3.85 | 3.79, 4.30, 4.16 | 157; 141 |
 | Small senders, likewise | 17.6, 16.5, 17.2 | 17.9, 17.5, 17.9 | 592; 570 |
 
-## Why it is kept, though it costs CPU on loopback
+So blocks cost 5 to 9% on loopback, and leaving out fingerprints 4% more.
+
+SECOND
+
+## Why blocks are kept between zones
 
 On loopback a byte costs under a nanosecond. At [full size](where-the-time-goes.md), machines spent 16% of their time on sending 410 bytes an event, and 18% on all computing.
-At list prices, a byte between zones costs Meterline about $100 a month, so 76 fewer save $7,900, while 120 ns at 2M/s are a quarter of a core. That gain is arithmetic: this build has not run on separate machines.
+At list prices, a byte between zones costs Meterline about $100 a month, so 76 fewer save $7,900, while a tenth more CPU is under half a core. That gain is arithmetic: this build has not run on separate machines.
 
 ## Where the names live
 
@@ -111,11 +121,11 @@ Between zones they would cost Meterline $3,300 a month. So they travel while all
 | --- | --- |
 | 0.6 | 240 to 260 |
 | The same steps, each checked and packed in one look, behind the general scanner's calls | 246 |
-| **One flat loop over a body's events** | **210 to 216** |
+| **One flat loop over a body's events** | **184 to 216** |
 | [A trial](blocks-from-the-gateway/FlatTrial.java) of that loop that skips some checks, and knows one layout | 150 to 170 |
 | The trial as straight-line code, as a generator would make it | 150, beside 170 |
 
-Generated code would gain 20 ns over a loop, for a compilation of each layout, so it was not built. Where the other 45 ns between the trial and the product go, we did not find.
+Generated code would gain 20 ns over a loop, for a compilation of each layout, so it was not built. Where the other 30 to 45 ns between the trial and the product go, we did not find.
 Leaving out the row's checks and padding gained 7, the count of words' credit and of text 11, and the checks of names nothing. Neither the JVM's own `InlineFrequencyCount` nor forcing 50 methods inline changed it.
 Varied senders have too many layouts, and cost what they did.
 
@@ -126,12 +136,13 @@ It stays the JDK's. libdeflate halves it in C, but its only binding on Maven Cen
 ## What stands in the way
 
 No step is large. On this machine a pass that does next to nothing for each event costs 5 to 10 ns, and an event still has about thirty.
-The next is to let the scanner fill the columns of each log's block itself. That drops the rows, their sorting and their reading: about 85 ns on one thread and 130 in a cluster, by the profiles, which would bring the CPU back to 0.6's.
+The next is to let the scanner fill the columns of each log's block itself. That drops the rows, their sorting and their reading: about 85 ns on one thread and 130 in a cluster, by the profiles, which would make blocks about as cheap as rows.
 It needs a router and an inbox that can hold columns, and turn them into rows after a split.
 
 ## Wrong guesses
 
 - That moving work from the leader to the gateway would remove it. A name is now found twice, and each column is packed twice.
+- That a leader could treat rows as it treats blocks. Finding their repeated names, spelling their ids again and hashing their pieces for each run cost 80 ns.
 - That the stored bytes could be the gateway's. Names alone would add 23 to each event.
 - That the scanner's cost was its calls. With every helper inlined it cost the same.
 - That an id's form can be kept for as long as it fits. A form without a prefix fits everything, so twelve Kafka partitions never got theirs, and took 9 bytes for 5.
