@@ -17,7 +17,7 @@ everyone else carries those bytes. The targets were half the CPU, 110 bytes betw
 ## What is built
 
 - **One format for the wire, the log, the worker and the archive.** Between zones, a gateway turns each run that leaves its node into a block that defines its own names.
-  `-Dswitchyard.saveBytes` overrides the choice. System tests and `chaos` set it, since a node's own runs stay rows and so they meet both.
+  `-Dswitchyard.saveBytes` overrides the choice. System tests and `chaos` set it on every other node, so each leader meets both forms.
 - **A leader renumbers and copies.** It looks each distinct name up once for a run, and copies ids and values by column, a stretch of winners at a time.
   So that it need not read them, the numbers of an event's pieces now lie apart from their values.
 - **Ids are packed by their form:** a prefix, and characters of 4, 5 or 6 bits. That covers hex, UUIDs in either case or behind a prefix, ULIDs, base 62 and counters.

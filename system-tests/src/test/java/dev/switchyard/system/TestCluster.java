@@ -55,9 +55,8 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, T
     private static final int SPARE_NODES = 3;
     private static final int LOG_LINES = 60;
     private static final Duration PATIENCE = Duration.ofSeconds(60);
-    /** Tests are short and cores are few, so the optimizing compiler costs more than it saves. Runs travel as between zones, while a node's own stay rows, so tests meet both. */
-    private static final List<String> JAVA_OPTIONS =
-            List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Dswitchyard.saveBytes=true");
+    /** Tests are short and cores are few, so the optimizing compiler costs more than it saves. */
+    private static final List<String> JAVA_OPTIONS = List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC");
 
     private final IntFunction<ClusterSpec> specAtPort;
     private final int nodes;
@@ -110,7 +109,10 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, T
     }
 
     private TestCluster startIn(Path dir) {
-        local = LocalCluster.open(dir).withJavaOptions(javaOptions);
+        List<String> options = List.copyOf(javaOptions);
+        local = LocalCluster.open(dir)
+                .withJavaOptions(node -> Stream.concat(Stream.of(ClusterSpec.mixedTraffic(node)), options.stream())
+                        .toList());
         Runtime.getRuntime().addShutdownHook(cleanup);
         try {
             if (local.founded()) {

@@ -50,9 +50,6 @@ public final class ChaosCommand implements Subcommand {
     /** Its nodes live too briefly for the optimizing compiler to pay off. */
     static final String QUICK_START = "-XX:TieredStopAtLevel=1";
 
-    /** Other nodes' runs then come as blocks, and a node's own as rows. */
-    private static final String AS_BETWEEN_ZONES = "-Dswitchyard.saveBytes=true";
-
     @Mixin
     private Connection cluster = new Connection();
 
@@ -183,7 +180,7 @@ public final class ChaosCommand implements Subcommand {
                                                 wires.optionFor(node),
                                                 QUICK_START,
                                                 "-XX:+UseSerialGC",
-                                                AS_BETWEEN_ZONES),
+                                                ClusterSpec.mixedTraffic(node)),
                                         releases.javaOptions(node).stream())
                                 .toList())) {
             own.up(spec);

@@ -99,7 +99,7 @@ final class LostCluster {
             try (ScratchCluster own = new ScratchCluster(
                     ScratchCluster.defaultParent(),
                     notes,
-                    node -> List.of(ChaosCommand.QUICK_START, "-XX:+UseSerialGC"))) {
+                    node -> List.of(ChaosCommand.QUICK_START, "-XX:+UseSerialGC", ClusterSpec.mixedTraffic(node)))) {
                 Retention retention = new Retention(1, Map.of())
                         .withArchive(archives.resolve("" + losses).toString(), null);
                 own.up(new ClusterSpec(NODES, port, settings(losses), retention, false, losses > 0, FirstJob.STOCK));

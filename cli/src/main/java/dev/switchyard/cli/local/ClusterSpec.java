@@ -59,4 +59,9 @@ public record ClusterSpec(
                 .mapToObj(i -> new Member("node-" + (i + 1), Members.LOOPBACK, port + i * Member.PORTS, null))
                 .toList();
     }
+
+    /** For tests: the JVM option by which odd nodes send runs as between zones and even ones as within one, so each leader meets both. */
+    public static String mixedTraffic(String node) {
+        return "-Dswitchyard.saveBytes=" + (node.charAt(node.length() - 1) % 2 == 1);
+    }
 }
