@@ -79,7 +79,9 @@ Four clusters at once on 32 cores, [side by side](blocks-from-the-gateway/side-b
 
 So blocks cost 5 to 9% on loopback, and leaving out fingerprints 4% more.
 
-SECOND
+Rows judged in place were timed only by stage, above. The top rate, the held-out loads, a Java client's runs and the archive's cost were not measured.
+
+Counted on the sockets at only 60,000 events/s, where runs are short and heartbeats weigh, nodes sent each other 205 bytes an event as rows and 147 as blocks, in one run each.
 
 ## Why blocks are kept between zones
 
