@@ -36,10 +36,12 @@ def post(c, text, lines=False, zipped=False, backfill=False):
         time.sleep(.2)
     raise Harness(f"no verdicts: {code} {str(reply)[:300]}")
 
-def both(old, new, *request):
+def both(old, new, events, *request):
     (a, again), (b, again_too) = post(old, *request), post(new, *request)
     if again or again_too: a, b = ([{"status": "counts"} if each["status"] in ("accepted", "adjusted", "duplicate") else each for each in x] for x in (a, b))
-    same("verdicts", list(enumerate(a)), list(enumerate(b)), True)
+    # Of copies that are alike to the byte, any may be the one that is accepted.
+    first = {event: place for place, event in reversed(list(enumerate(events)))}
+    same("verdicts", *([len(x), *sorted((first[event], str(verdict)) for event, verdict in zip(events, x))] for x in (a, b)), True)
     return [each["status"] for each in a]
 
 def pages(c, path, without):
@@ -133,7 +135,7 @@ def main():
     began, sent, seen = int(time.time()) // 20 * 20, [], collections.Counter()
     def times(r): return r.choices([time.time() - r.randrange(4), time.time() + r.randrange(25), began - 200 - r.randrange(60), began + 5000], [85, 11, 3, 1])[0]
     tenants = [json.dumps({"id": str(n), "source": "s", "subject": f"u{n}", "type": "m", "time": iso(time.time()), "data": {"value": n, f"k{n % 30000}": 1}}) for n in range(100_000)]
-    say("100,000 tenants in a request:", collections.Counter(both(old, new, ("[" + ",".join(tenants) + "]").encode())))
+    say("100,000 tenants in a request:", collections.Counter(both(old, new, tenants, ("[" + ",".join(tenants) + "]").encode())))
     faulty = ThreadPoolExecutor().submit(faults, new, time.time() + SECONDS)
     while not faulty.done():
         senders = [Sender(r, r.choice([["acme"], r.sample(TENANTS, r.choice([1, 5, 17]))]), times, 0) for _ in range(r.choice([1, 1, 3]))]
@@ -141,7 +143,7 @@ def main():
             events = [r.choice(senders).event() for _ in range(r.choice([1, 1, 3, 30, 300]))]
             events += r.choices(events, k=r.randrange(3)) + r.choices(sent[-300:] or events, k=r.randrange(5)); r.shuffle(events)
             lines, text = body(r, events)
-            verdicts = both(old, new, text, lines, r.random() < .2, r.random() < .15)
+            verdicts = both(old, new, events, text, lines, r.random() < .2, r.random() < .15)
             seen.update(verdicts); sent += [e for e, v in zip(events, verdicts) if v in ("accepted", "counts")]; time.sleep(.05)
     faulty.result(); say(dict(seen))
     now = str(int(time.time()))
