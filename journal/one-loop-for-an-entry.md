@@ -6,9 +6,38 @@ Three logs write over 300 entries a second at any load. In release 0.6 each cost
 A prototype with one log, one loop and one disk thread was far cheaper, so the suspect was the chain of threads that an entry crosses.
 
 **The chain is not the cause, and the target is missed.** Putting all of a node's logs on its network thread, which no product could do, saves 6%. An entry's cost is its three syncs and eight messages, and only fewer entries change it much.
+A light load costs 4% less than in 0.6. [One log](#one-log-or-three) would save a further third, and a slower beat a fifth, but each gives up something that matters more.
 
 Figures are from a 32-core AMD EPYC VM that ran nothing else, on ext4 without a journal, with every total exact. [`threads.py`](one-loop-for-an-entry/threads.py) ran `bench --warm` on two to five clusters at once, three times.
 Those share a disk, so their acks are slower than one cluster's. CPU is in ms a second for all three nodes, without compilers. [`trials.patch`](one-loop-for-an-entry/trials.patch) has the switches, and the trials that were not kept.
+
+## Where the time goes
+
+"Before" is 2213ebee. "After" is ebe75ed5, which also times each request's phases and packed every forwarded run at the gateway. Both of those add to the row of HTTP.
+These ran side by side on five crowded cores of a Xeon VM. [`stages.py`](one-loop-for-an-entry/stages.py) sorted 30 s of the nodes' samples, at 200,000 events/s in requests of 200. The two builds had the same number of samples, within 1%.
+
+| Percent of the nodes' CPU | Before | After |
+| --- | --- | --- |
+| HTTP, parsing and routing | 17.4 | 21.1 |
+| Sleeping and waking | 13.4 | 11.7 |
+| Writing and syncing the log | 12.5 | 12.3 |
+| Judging and making entries | 12.4 | 13.0 |
+| Raft's logic, ours and Ratis's | 10.4 | 9.6 |
+| Reads | 9.7 | 9.0 |
+| Sockets between nodes | 8.3 | 7.8 |
+| Ledger and feed | 3.8 | 2.9 |
+| Snapshots and identity files | 2.8 | 2.2 |
+| Applying and answering | 2.3 | 2.4 |
+| The rest | 7.1 | 7.9 |
+
+The counts below are all that three nodes did, over their 340 entries a second, at 100,000 events/s. So they include three requests for each entry. Two runs agreed within one.
+
+| For each entry | Before | After | The least that three logs need |
+| --- | --- | --- | --- |
+| Wake-ups | 36 | 31 | About 20: three in each of three syncs, one for each of eight messages, the beat and the requests |
+| Of those, the log writers' | 15 | 13 | 9 |
+| System calls | 84 | 79 | About 40: a write and a sync on each replica, and a write, a poll and a read for each message and request |
+| Of those: futex; read; write; poll; file write and sync | 30; 12; 12; 11; 6 | 23; 12; 12; 11; 6 | |
 
 ## What is built, and what each change gains alone
 
@@ -51,6 +80,15 @@ Using trimmed files again would gain about 4% of a light load's cost, with no se
 A node's leaders share a number of entries a second. So in 0.6 a node of two cores cut every 25 ms while it led one log, and every 50 ms once it took a second from a sick node. A mixed request waits for its slowest log, and on 12 machines [that cost it 37 ms](where-the-time-goes.md).
 
 `EntryBudget` now counts only the node's share of the cluster's logs, until it leads three times that. A move then changes no beat, and the cluster writes as many entries as before it.
+
+| Three one-core nodes at 200,000 events/s, two runs | 2213ebee | a7b1d707 |
+| --- | --- | --- |
+| Calm: CPU-s a million; ack p50; p99, ms | 4.92, 4.65; 46, 43; 73, 71 | 5.01, 4.61; 46, 46; 80, 73 |
+| The ledger's leader is killed after 5 s of 15: cost; ack p50; p99 | 5.60, 5.46; 63, 62; 621, 479 | 5.51, 5.38; **49, 48**; 581, 515 |
+| The longest gap in acks, ms | 369, 298 | 299, 366 |
+
+So after a failover the usual ack is as quick as before it, at the same cost, and nothing else has changed on such nodes. A third run was stopped by a limit of 130 s, where these took 119, and gave no figures. The 12 machines were not run again.
+
 Going by idle cores was the other option. It would slow acks just when a node is behind, and differently on each node.
 
 ## What stands in the way
@@ -66,6 +104,48 @@ Five clusters took 400,000 events/s side by side. The first of the three runs wa
 So a wake-up costs about 70 µs, with the cold caches after it, and the whole chain is worth 6%, or 12% with the writers. Neither row can be had. Judging reads identity files, and applying writes the late list, so one slow disk would stop every group's heartbeats.
 
 A safe form would give each log's loop its own sockets, for runs and for followers' answers, and each follower's writer its own too. By the count of wake-ups it would get about 4% and 1.5%. It would also put the work that network threads now do for a run on the one thread that caps the rate. It was not built.
+
+## One log, or three
+
+All three forms ran at once at 50,000 events/s in requests of 50, which gives every beat its entries. The run on a starved host is last.
+
+| | CPU | Wake-ups a second | Ack p50; p99, ms |
+| --- | --- | --- | --- |
+| Release 0.6 | 1,405; 1,306; 1,626 | 13,750 | 9.9; 18.5 |
+| **Three logs** | 1,360; 1,243; 1,659 | 11,900 | 9.8; 17.8 |
+| `--logs 1` | 877; 834; 1,065 | 6,550 | 9.7; 16.9 |
+| Three logs, with `-Dswitchyard.leastLingerMs=16` | 1,044; 1,014; 1,374 | 8,400 | 13.3; 23.6 |
+
+At 2M events/s each form ran alone, on a7b1d707, 20 s after a step to two versions. The third run's host was busy.
+
+| | CPU-s a million | Ack p50, ms | Ack p99 |
+| --- | --- | --- | --- |
+| **Three logs** | 2.17; 2.22; 2.27 | 15; 16; 16 | 26; 27; 81 |
+| One log | 1.85; 1.81; 1.97 | 23; 24; 24 | 33; 34; 74 |
+
+One log saves half a core to 0.7 at any rate, and is the only form that comes near the target. **The default stays three:**
+
+- At 2M/s its usual ack is 8 ms slower. On a disk that three clusters had filled at 1M/s each, its p99 was 220 to 660 ms, against 63 to 283.
+- One leader keeps all the filters of identities, so the nodes [remember about 40% fewer](quick-beat.md#one-log-or-one-for-each-node). Its machine also runs all the jobs.
+- A cluster cannot go from one log to three, or back. With a day of identities it would have to split at about 60,000 events/s, so only lighter loads would keep the gain.
+
+The slower beat is off too. It pays for its fifth with 3.5 ms on every ack, so at equal ack times it gains nothing. Routers that chose it by their own load could also disagree, and their leaders would then write more entries, not fewer.
+
+## Reads
+
+**A read is no cheaper to speak of.** With 1,000 a second, one tenant's window added 0.26 ms of CPU and 3.1 wake-ups before, and 0.24 and 2.5 after, in one run on the Xeon. At 200 a second it costs about 0.5 ms, since less of its code is in a cache.
+
+In `small-senders`, reads take about 1,000 ns an event, against a limit of 460. Half is 200 such reads a second, and half is the verifier's reads of whole windows, which are sorted and spelled at a few hundred ns a row.
+Over a third of a tenant's read is the kernel's, and the rest is spread over parsing the URL, the token, the call, the ledger's look-up and the JSON, none with a tenth.
+
+| Option | Why not |
+| --- | --- |
+| A follower answers by itself, under a lease | It would save two of three wake-ups. But a version could then go backward when a clock does. |
+| Reads are confirmed together, on the beat | A node has under one read a beat, and each would wait 5 ms, which is its whole target. |
+| The senders' loop serves them, as it is awake anyway | About a quarter, by the profile. But a flood of events would then keep readers waiting. |
+| Each window's header is spelled once, and kept | 7% of a read, by the profile. |
+
+None of these was built.
 
 ## Tried, and not kept
 
