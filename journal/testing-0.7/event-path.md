@@ -37,7 +37,7 @@ Each failed a first version of `as_before.py`, which now allows exactly this.
 | `PackedRunTest` | Yes. Its bound is now on a run's weight, which is the length that it had before. |
 | `GoldenEventsTest` | Yes. The old golden block is kept to the byte, and is still read. A block written at version 2 has other bytes than 0.6 wrote; the roll above shows that 0.6 reads such blocks. |
 | `ListMachine`, `LogWriterTest` | At first not: they no longer ran a machine without a loop, as control and the ledger are, or a log without zeros ahead. Commit 66c44af6 put both back. |
-| `TestCluster`, `chaos` | Not on C: every node sent blocks, so neither ran the default of one zone, where a gateway sends rows to another node's leader. **This was still open when these tests ended.** Setting `switchyard.saveBytes` on only some nodes would cover both. `as_before.py kills` ran that default, and it held. |
+| `TestCluster`, `chaos` | Not on C: every node sent blocks, so neither ran the default of one zone, where a gateway sends rows to another node's leader. Since commit 63e9a94b, odd nodes send blocks and even ones rows. `as_before.py kills` ran that default, and it held. |
 
 ## Not tried
 
