@@ -93,6 +93,9 @@ Every rule has a planted mistake in `mistakes.py`, and a test that catches it. T
 
 So for the last five, the evidence is the argument above and the trial by hand. Their tests show only that the rule is applied.
 
+Seeds 31 to 930, on commit 191d304d, checked 47,711 invoices, and three seeds failed. In two, `ReadersGoOn` had never been shown a window that came from a backup. Both pass now that it is.
+**Seed 679 is open.** After three restores from one cut, a held bucket's resent events were still becoming adjustments, slowly, when the 120 s for that ran out. No total was found wrong, but the cause is not known.
+
 ## What was wrong at first
 
 - A cut could be made while the ledger had half of a backup's file, since such a restore opens the cluster to events first, and only control was asked. The restored cluster then knew no owners. Now any group can object.

@@ -54,7 +54,7 @@ public final class ReadersGoOn {
         saw(header);
     }
 
-    private void saw(WindowHeader header) {
+    void saw(WindowHeader header) {
         long lost = lostVersions.getOrDefault(header.window(), 0L);
         Violation.unless(header.version() >= lost, "a lost cluster showed version %d of %s", lost, header);
         versions.merge(header.window(), header.version(), Math::max);

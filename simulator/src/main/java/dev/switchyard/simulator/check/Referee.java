@@ -390,10 +390,13 @@ public final class Referee {
             Violation.unless(ledger.reads().isSealed(view.window()), "%s expired before it was sealed", view.window());
             return;
         }
+        WindowHeader header = view.header();
         if (books.isInBackup(view.window())) {
+            if (header != null) {
+                readers.saw(header);
+            }
             return; // The invoices are held to what the earlier cluster had.
         }
-        WindowHeader header = view.header();
         if (header != null) {
             owners.readTotals(header, view.totals());
             exact.read(header, view.totals(), tenant);
