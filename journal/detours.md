@@ -51,4 +51,5 @@ The detour began 0.7 to 0.8 s after the cut. The other second of the worst HTTP 
 
 - A call that takes the healed link can overtake one that is still on the detour. Raft refuses such an entry and gets it again, and no other caller relies on order across connections.
 - If only a few of many nodes reach both ends, finding one takes a round of about 2 s for each three that are tried.
+- A detour stays with its node between while that answers, even if it stutters.
 - One connection that hangs while new ones work, as behind a bad member of a bundle of links, is still left to the limit of 5 s on silence.

@@ -33,4 +33,7 @@ A trace of handovers between warm two-core nodes, at 200,000 events/s, shows whe
 | The new leader starts its threads, and commits its first entry | 11 to 19 |
 | The log's barrier | 1 to 3 |
 
+**The aim of 50 ms for a sender is missed.** Over 18 rounds of one to three handovers at once, the slowest request took about 90 ms longer than the slowest of the second before, and up to 139. Three rounds cost nothing.
+That was with the changes below, except for the limit on the pause. There is no run without them to compare.
+
 Two waits for a beat came on top, of up to 25 ms each on small machines, and are gone. A draining leader cuts its last entry at once. And for 120 ms after a log has turned events away, a router looks for its successor every 3 ms, and pauses for at most 10 ms between tries.

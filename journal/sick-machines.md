@@ -67,7 +67,7 @@ A spell that lasts for six seconds is a stutter, and nothing can tell them apart
 
 ## What a second pass of tests found
 
-All of these were on three nodes, or on cores that other work kept busy. The first tests had six, and quiet ones.
+Most of these were on three nodes, or on cores that other work kept busy. The first tests had six, and quiet ones.
 
 | Found | Cause | Change |
 | --- | --- | --- |
@@ -75,6 +75,7 @@ All of these were on three nodes, or on cores that other work kept busy. The fir
 | A node that led every group was never found | Its senders had no other leader to compare it with. | A lone leader is held to the 150 ms alone. Two senders must still agree. |
 | 5% of loss took 34 s among three nodes | Four connections seldom lose packets in six seconds of eight. | Up to four nodes, waits 250 ms apart count apart. A node's own waits count against it too, if nobody else waits for the same peer. |
 | One client that could reach one node of six barred two others from leading | The reports came in different rounds, so the first two were under the limit. And the only client is "most clients". | Reports wait 2 s for each other, too many undo all, and the detours must carry a tenth of the node's events. |
+| A healthy node behind a cut link was called sick | The node between stuttered, and the waits were charged to the far end. | Calls on a detour are not timed. |
 | `/readyz` flapped when control's leader changed | The new one takes a moment to find the same. | A node keeps its verdict for 6 s. |
 
 ## Limits

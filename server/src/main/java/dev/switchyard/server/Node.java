@@ -152,7 +152,7 @@ public final class Node implements AutoCloseable {
         RpcClient toLeaders = dialling.apply(senders.first());
         Detours detours =
                 new Detours(dialling.apply(peerNetwork.loops()), config.self().peerAddress());
-        Complainant complainant = new Complainant(config.self().name());
+        Complainant complainant = new Complainant(config.self().name(), detours::isTakenTo);
         Rpc rpc = complainant.timing(detours.around(toPeers));
         RpcServer peerPort = keep(new RpcServer(
                 peerNetwork.loops(), matches(secret), MAX_PEER_REQUEST_BYTES, tls == null ? null : tls.mutualServer()));

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,7 @@ public final class Complainant {
     private static final double OVERWORKED_CPU = 0.85;
 
     private final String node;
+    private final Predicate<String> hasDetour;
     private final CallTails followers = CallTails.ofFollowers();
     private final CallTails leaders = CallTails.ofLeaders();
 
@@ -40,7 +42,9 @@ public final class Complainant {
      */
     public record Circumstances(Set<String> detours, boolean clientsDetour, double ownCpu) {}
 
-    public Complainant(String node) {
+    /** @param hasDetour by address. A wait on a detour may be the fault of the node between, so it is not counted. */
+    public Complainant(String node, Predicate<String> hasDetour) {
+        this.hasDetour = hasDetour;
         this.node = node;
     }
 
@@ -68,7 +72,7 @@ public final class Complainant {
         CallTails tails = tailsOf(method);
         long sentMs = Loops.nowMs();
         CompletableFuture<Bytes> reply = call.get();
-        if (tails != null) {
+        if (tails != null && !hasDetour.test(address)) {
             reply.thenRun(() -> {
                 long nowMs = Loops.nowMs();
                 tails.answered(address, nowMs - sentMs, nowMs);

@@ -84,6 +84,11 @@ public final class Detours {
         };
     }
 
+    public boolean isTakenTo(String address) {
+        Way way = ways.get(address);
+        return way != null && way.via() != null;
+    }
+
     /** By each address that has a detour, the one that it goes through. */
     public Map<String, String> taken() {
         Map<String, String> taken = new TreeMap<>();
