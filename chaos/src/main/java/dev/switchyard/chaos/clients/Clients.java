@@ -191,11 +191,11 @@ public final class Clients implements AutoCloseable {
     public boolean restOperator(Duration patience) throws InterruptedException {
         operatorRests = true;
         operator.finish();
-        // A job that was broken a moment ago may not have met its poison yet.
+        // A job that was broken a moment ago may not have met its poison yet, and a slow one may have yet to turn slow.
         long untilS = history.nowS() + run.settings().smallestS();
         return insist(
-                untilS + patience.toSeconds(),
-                reader -> oldestPendingS.get() > untilS
+                Math.max(untilS, operator.slowUntilS()) + patience.toSeconds(),
+                reader -> oldestPendingS.get() > Math.max(untilS, operator.slowUntilS())
                         && history.nowS() - oldestPendingS.get()
                                 <= run.settings().smallestS() + run.settings().graceS());
     }

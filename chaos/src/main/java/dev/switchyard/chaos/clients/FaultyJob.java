@@ -33,7 +33,7 @@ public final class FaultyJob implements Job {
     private static final int FLOOD_METERS = 10_000;
 
     /** Longer than the guard takes. It ends, since a plain rollback may come first. */
-    private static final long SLOW_FOR_MS = 35_000;
+    static final long SLOW_FOR_MS = 35_000;
 
     private static final long SLOW_EVENT_NANOS = 300_000_000;
 

@@ -54,12 +54,18 @@ final class Operator {
 
     private int twinsTried;
     private volatile long nextEpochS;
+    private volatile long slowUntilS;
 
     Operator(List<ClusterApi> nodes, History history, SplittableRandom random, boolean breakJobs) {
         this.nodes = nodes;
         this.history = history;
         this.random = random;
         this.breakJobs = breakJobs;
+    }
+
+    /** From then on, no version that it has deployed so far is slow on purpose. */
+    long slowUntilS() {
+        return slowUntilS;
     }
 
     /** When the newest epoch that it asked for takes effect. */
@@ -172,12 +178,13 @@ final class Operator {
         history.add(new Entry.Scale(version, scale, true));
         String wrongOn = random.nextBoolean() ? Events.LATE : Entry.Identity.MARKED;
         // Every third is right, but turns slow once it has passed its shadow.
-        Map<String, String> settings = subtleTried % 3 == 2
-                ? Map.of(
-                        "scale",
-                        scale.toPlainString(),
-                        FaultyJob.SLOW_FROM,
-                        String.valueOf(System.currentTimeMillis() + SLOW_AFTER_MS))
+        boolean turnsSlow = subtleTried % 3 == 2;
+        long slowFromMs = System.currentTimeMillis() + SLOW_AFTER_MS;
+        if (turnsSlow) {
+            slowUntilS = (slowFromMs + FaultyJob.SLOW_FOR_MS) / 1000 + 1;
+        }
+        Map<String, String> settings = turnsSlow
+                ? Map.of("scale", scale.toPlainString(), FaultyJob.SLOW_FROM, String.valueOf(slowFromMs))
                 : Map.of("scale", scale.toPlainString(), FaultyJob.TENFOLD, subtleTried == 1 ? Events.LATE : wrongOn);
         if (order(new Command.Deploy(version, uploadJar(), settings)) == Result.DONE) {
             order(Command.RampStart.of(version, List.of(50.0, 100.0), 365 * 86_400, false));
