@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Late events that outlast the memory of identities. The referee fails any that is billed twice. */
@@ -72,6 +73,28 @@ class OldLateEventsTest {
         }
 
         assertThat(listed.stream().map(this::backfill)).containsOnly(Verdict.TOO_LATE);
+    }
+
+    /** The log takes nothing else, so the times that it forgets stay before the listed ones. */
+    @ParameterizedTest
+    @CsvSource({"false, 0, TOO_LATE", "true, 0, TOO_LATE", "false, 20000, DUPLICATE", "true, 20000, DUPLICATE"})
+    void aCopyWithAnEarlierTimeThatNobodyWatchedIsNotBilledAgain(boolean widens, long logS, Verdict expected) {
+        script = new Script(4, logS);
+        List<Usage> listed = refuseSome();
+        for (Usage event : listed) {
+            long earlier = event.timeNanos() - EventFormat.nanos(500, 0);
+            assertThat(backfill(new Usage(event.identity(), earlier, event.value())))
+                    .isEqualTo(Verdict.ADJUSTED);
+        }
+        script.world.runFor(1000 * FORGOTTEN_AFTER_S);
+        if (widens) {
+            widen();
+        }
+        new LateBiller(script.simulation).watch();
+        script.world.runFor(30_000);
+        forgetAll();
+
+        assertThat(listed.stream().map(this::backfill)).containsOnly(expected);
     }
 
     @Test

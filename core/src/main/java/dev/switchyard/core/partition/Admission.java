@@ -169,7 +169,7 @@ final class Admission {
         }
         long unopened = EventFormat.nanos(settings.nextBoundaryS(logTimeS), 0);
         parking.beginRun(archived, due);
-        byte[] codes = judgeTimes(logTimeS, realTimeMs, unopened);
+        byte[] codes = judgeTimes(logTimeS, realTimeMs, unopened, intake);
         if (ifLate != Verdict.TOO_LATE) {
             rejudgeLate(codes, ifLate);
         }
@@ -278,12 +278,13 @@ final class Admission {
     }
 
     /** The verdicts as they would be if no event were a duplicate. */
-    private byte[] judgeTimes(long logTimeS, long realTimeMs, long unopenedNanos) {
+    private byte[] judgeTimes(long logTimeS, long realTimeMs, long unopenedNanos, Intake intake) {
         long earliest = EventFormat.nanos(logTimeS - settings.latenessS(), 0);
         long latest = EventFormat.nanos(logTimeS + settings.maxFutureS(), 0);
         long latestByRealTime =
                 EventFormat.nanos(realTimeMs / 1000 + settings.maxFutureS(), (int) (realTimeMs % 1000) * 1_000_000);
         long forgottenS = identities.forgottenThroughS();
+        boolean listed = intake.isOfLateList() && clusterVersion >= ClusterVersion.THIRD;
         byte[] codes = new byte[run.count()];
         for (int i = 0; i < codes.length; i++) {
             long time = run.timesNanos()[i];
@@ -306,17 +307,31 @@ final class Admission {
             }
             boolean doubtful = verdict == Verdict.TOO_LATE
                     && Math.floorDiv(time, EventFormat.NANOS_PER_SECOND)
-                            <= Math.max(forgottenS, lookup.formerlyForgottenThroughS(i));
+                            <= (listed
+                                    ? doubtfulIfListedThroughS(i)
+                                    : Math.max(forgottenS, lookup.formerlyForgottenThroughS(i)));
             codes[i] = doubtful ? judgeForgotten(i) : verdict.code();
             inTime[i] = verdict == Verdict.ACCEPTED;
         }
         return codes;
     }
 
+    private long doubtfulIfListedThroughS(int event) {
+        long latenessS = settings.latenessS();
+        return Math.max(
+                Vouchers.neededForListedThroughS(
+                        identities.forgottenThroughS(), identities.rememberedSinceS(), latenessS),
+                Vouchers.neededForListedThroughS(
+                        lookup.formerlyForgottenThroughS(event), formerlyRememberedSinceS(event), latenessS));
+    }
+
+    private long formerlyRememberedSinceS(int event) {
+        return Math.min(lookup.formerlyRememberedSinceS(), partitioner.widths().sinceS(run.bucket(event)) + 1);
+    }
+
     private byte judgeForgotten(int event) {
-        long formerlyS =
-                Math.min(lookup.formerlyRememberedSinceS(), partitioner.widths().sinceS(run.bucket(event)) + 1);
-        return room.vouchers().judge(fingerprints, event, run.timesNanos()[event], identities, formerlyS);
+        return room.vouchers()
+                .judge(fingerprints, event, run.timesNanos()[event], identities, formerlyRememberedSinceS(event));
     }
 
     /** One that may have counted has another code, and stays refused. So does one whose time is unset. */

@@ -50,6 +50,16 @@ public final class Vouchers {
         };
     }
 
+    /**
+     * A listed event with this time or an earlier one needs a voucher. A copy can be backfilled with any time, so the forgotten
+     * times do not bound it. But it came after the listing, which was over {@code lateness} after the listed time.
+     */
+    public static long neededForListedThroughS(long forgottenThroughS, long rememberedSinceS, long latenessS) {
+        return forgottenThroughS == Long.MIN_VALUE
+                ? Long.MIN_VALUE
+                : Math.max(forgottenThroughS, Math.max(rememberedSinceS, 0) - latenessS);
+    }
+
     public synchronized @Nullable Finding get(Key key) {
         return findings.get(key);
     }

@@ -65,12 +65,24 @@ public final class OldBackfills {
             return host.submit(log, events, intake);
         }
         // A run has one log time, so it is submitted once, and its vouchers come first.
-        List<OldEvent> old = olderThan(host.forgottenThroughS(log), events);
-        CompletableFuture<Void> vouched = old.isEmpty()
-                ? CompletableFuture.completedFuture(null)
-                : soon(vouch(log, old).thenCompose(own -> whileSought(old, MOST_WAIT_MS)));
-        return vouched.thenCompose(ready -> host.submit(log, events, intake))
+        return doubtfulThroughS(log, intake)
+                .thenApply(throughS -> olderThan(throughS, events))
+                .thenCompose(old -> old.isEmpty()
+                        ? CompletableFuture.completedFuture(null)
+                        : soon(vouch(log, old).thenCompose(own -> whileSought(old, MOST_WAIT_MS))))
+                .thenCompose(ready -> host.submit(log, events, intake))
                 .thenCompose(verdicts -> withoutHastyRefusals(log, events, verdicts));
+    }
+
+    /** It only chooses what to look into. */
+    private CompletableFuture<Long> doubtfulThroughS(int log, Intake intake) {
+        long forgottenS = host.forgottenThroughS(log);
+        return intake != Intake.LATE_LIST
+                ? CompletableFuture.completedFuture(forgottenS)
+                : host.memory(log)
+                        .thenApply(memory -> Vouchers.neededForListedThroughS(
+                                forgottenS, memory.rememberedSinceS(), settings.latenessS()))
+                        .exceptionally(failure -> forgottenS);
     }
 
     /** Has the leader look listed events up. {@code too_late} then says that no copy has counted. */

@@ -9,11 +9,13 @@ import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.partition.PreparedRun;
 import dev.switchyard.core.partition.Recall;
+import dev.switchyard.core.partition.Vouchers;
 import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
@@ -485,7 +487,12 @@ final class PartitionMachine implements ReplicatedMachine {
                     Objects.requireNonNull(open).lists,
                     state.refusals(),
                     state.routing().logs(node.settings()),
-                    identities.forgottenThroughS());
+                    state.routing().clusterVersion() < ClusterVersion.THIRD
+                            ? identities.forgottenThroughS()
+                            : Vouchers.neededForListedThroughS(
+                                    identities.forgottenThroughS(),
+                                    identities.rememberedSinceS(),
+                                    node.settings().latenessS()));
         });
     }
 

@@ -5,7 +5,8 @@ import java.util.List;
 
 /**
  * An event that the late list shows as never counted is billable exactly once, at any later time, unless a copy counts first.
- * A copy with an earlier time may be forgotten before anyone looks, as any resend with a new time may.
+ * The list never vouches for it past any copy. Once a copy with an earlier time is forgotten, a sender's own backfill is a resend
+ * with a new time, and may count.
  */
 public record ListedStayBillable(AcceptedEvents events) {
     private List<AcceptedEvents.Acceptance> copiesSince(Usage listed, long listedAtS) {
@@ -20,9 +21,9 @@ public record ListedStayBillable(AcceptedEvents events) {
     }
 
     public void vouchedFor(Usage listed, long listedAtS, long clearBeforeS) {
-        for (AcceptedEvents.Acceptance copy : copiesSince(listed, listedAtS)) {
+        for (AcceptedEvents.Acceptance copy : events.of(listed.identity())) {
             Violation.unless(
-                    copy.loggedAtS() >= clearBeforeS,
+                    copy.loggedAtS() < listedAtS || copy.loggedAtS() >= clearBeforeS,
                     "the late list says that %s had not counted before %d, but the log has %s",
                     listed,
                     clearBeforeS,
