@@ -1,4 +1,4 @@
-"""late.py kills|split|cut|upgrade|archive-late|move|archive-restore|backup-restore
+"""late.py kills|split|cut|upgrade|archive-late|archive-gap|move|archive-restore|backup-restore
 
 Each identity has a meter of its own, so the export says how often it counted. None may count twice, and a listed one must count."""
 import collections, threading
@@ -10,8 +10,8 @@ def some(kind, at): return [event(f"{kind}-{i}", at, f"t{i}") for i in range(40)
 
 def body():
     options = [*SHORT, "--remember", "1h" if MODE == "cut" else "20s"]
-    if MODE == "archive-restore": options += ["--archive", TMP + "/archive"]
-    if MODE in ("kills", "archive-late"): options += ["--retain-log", "10s"]
+    if MODE in ("archive-restore", "archive-gap"): options += ["--archive", TMP + "/archive"]
+    if MODE in ("kills", "archive-late", "archive-gap"): options += ["--retain-log", "10s"]
     c = Cluster("a", *options, root=OLD if MODE == "upgrade" else NEW)
     live, stop = [c], threading.Event()
     cleanup.callback(stop.set)
@@ -19,6 +19,7 @@ def body():
         while not stop.wait(.5): live[0].call("/v1/events", [event(f"{time.time()}", time.time(), f"t{i}", "noise") for i in range(40)])
     threading.Thread(target=traffic, daemon=True).start()
 
+    if MODE == "archive-gap": time.sleep(15); c.must("retention", "--archive", "off"); time.sleep(5)
     start = time.time(); late = start - 60
     for kind in "kept", "resent", "earlier", "billed":
         expect(f"{kind} is listed", c.send(some(kind, late)), {"refused"})
@@ -37,6 +38,11 @@ def body():
         time.sleep(30); c.must("retention", "--remember", "1s")
     elif MODE == "archive-late":
         c.await_forgotten(timely + 10); c.must("retention", "--archive", TMP + "/archive"); time.sleep(15)
+    elif MODE == "archive-gap":
+        c.await_forgotten(timely + 40)
+        same = c.run("retention", "--archive", TMP + "/archive"); say("the same folder:", same.returncode, same.stderr.strip())
+        if same.returncode: c.must("retention", "--archive", TMP + "/second")
+        time.sleep(15)
     elif MODE == "upgrade":
         c.await_forgotten(timely + 10)
         for node in 0, 1, 2:
