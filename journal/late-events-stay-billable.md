@@ -44,6 +44,7 @@ None but the last was built, so these are arguments and not measurements.
   the test could never pass. It takes `rememberedSinceS`, which a former log now sends too.
 - Asking only after a refusal seemed cheapest. But a run's verdicts share one `logged_at`, so a second submission would make one of them false. Vouchers come first.
 - A voucher is for an identity *with its time*. An event can count, be forgotten, and be listed as "never counted" under a new time. That must not let the first record count again.
+- An event whose time is later than all that is forgotten seemed to need no voucher. A listed one does, since [a copy can have an earlier time](bugs/a-late-sweep-vouched-for-a-billed-event.md).
 - The log seemed sure to fill any short gap. A simulated seed lost an event: the cluster stood still for an hour, log time jumped, and the log was trimmed by that time before the
   next sweep. Outages now do not count toward the log's retention, as they never did toward `--remember`.
 

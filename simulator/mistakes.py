@@ -73,6 +73,9 @@ MISTAKES = {
     "a voucher counts though a former log has forgotten identities since": [
         ("Vouchers", "Math.max(own.rememberedSinceS(), formerlySinceS)", "own.rememberedSinceS()"),
     ],
+    "a listed event needs no voucher while only earlier times are forgotten": [
+        ("Admission", "intake.isOfLateList() && clusterVersion >= ClusterVersion.THIRD", "false"),
+    ],
     "a listed event is not struck off when a copy counts": [
         ("LateSweep", "settlements.add(Refusal.settled(atS, keyInList.apply(event.late())));", ""),
     ],

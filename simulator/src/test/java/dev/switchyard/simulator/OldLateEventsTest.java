@@ -135,6 +135,18 @@ class OldLateEventsTest {
     }
 
     @Test
+    void whatAFormerLogHasForgottenIsFoundInThatLog() {
+        script = new Script(4, WHOLE_LOG);
+        List<Usage> counted =
+                Stream.generate(() -> script.event(5, 1)).limit(40).toList();
+        assertThat(counted.stream().map(script::send)).containsOnly(Verdict.ACCEPTED);
+        forgetAll();
+        widen();
+
+        assertThat(counted.stream().map(this::backfill)).containsOnly(Verdict.DUPLICATE);
+    }
+
+    @Test
     void aResendThatWasADuplicateStaysOneHoweverOldItsOriginal() {
         script = new Script(4, WHOLE_LOG);
         Usage last = script.event(5, 1);

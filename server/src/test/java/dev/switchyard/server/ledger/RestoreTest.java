@@ -76,6 +76,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Backup and restore between ledgers that the test drives entry by entry. */
 class RestoreTest {
@@ -845,6 +846,18 @@ class RestoreTest {
 
         assertThat(fresh.state.reads().isForeign(strangers, fresh.state.reads().position()))
                 .as("%d is refused", strangers)
+                .isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(value = "there are only 131,072 ranges of positions", withExceptions = AssertionError.class)
+    void aClusterRefusesAnEarlierFoundingsPositionWheneverThatWas() throws IOException {
+        long earlier = withOwnPositions(HOUR_S).state.reads().position();
+        Ledger later = withOwnPositions(HOUR_S + 131_072);
+        later.runUntil(later.state.timeS() + 7200);
+
+        assertThat(later.state.reads().isForeign(earlier, later.state.reads().position()))
+                .as("%d is refused", earlier)
                 .isTrue();
     }
 
