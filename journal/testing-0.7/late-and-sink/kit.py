@@ -63,12 +63,15 @@ class Cluster:
         return 0, {}
 
     def send(self, events, backfill=False):
-        verdicts = {}
+        """The set of verdicts. A duplicate of an attempt with no verdict is `retried`."""
+        verdicts, tried = {}, []
         def attempt():
             left = [i for i in range(len(events)) if i not in verdicts]
             for i, result in zip(left, self.call("/v1/events" + "?backfill=true" * backfill, [events[i] for i in left])[1].get("results", [])):
                 if result["status"] != "unknown":
                     verdicts[i] = "perhaps" if result.get("may_have_counted") else result["status"]
+                    if tried and verdicts[i] == "duplicate": verdicts[i] = "retried"
+            tried.append(True)
             return len(verdicts) == len(events)
         wait("verdicts", attempt)
         return set(verdicts.values())

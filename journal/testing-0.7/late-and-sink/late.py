@@ -26,8 +26,8 @@ def body():
     timely = time.time()
     counted = c.send(some("counted", timely + 1)); say("counted", counted)
     say("resent", c.send(some("resent", time.time() + 1)))
-    expect("an earlier copy", c.send(some("earlier", late - 30), True), {"adjusted"})
-    expect("a backfill", c.send(some("billed", late), True), {"adjusted"})
+    expect("an earlier copy", c.send(some("earlier", late - 30), True) - {"adjusted", "retried"}, set())
+    expect("a backfill", c.send(some("billed", late), True) - {"adjusted", "retried"}, set())
 
     if MODE == "kills":
         for node in 0, 1, 2: c.kill(node); time.sleep(5); c.must("up")
@@ -76,7 +76,7 @@ def body():
         for kind, at in ("kept", late), ("resent", late), ("earlier", late), ("earlier", late - 30), ("billed", late), ("counted", timely + 1):
             if kind == "counted" and counted != {"accepted"}: continue
             verdicts = c.send(some(kind, at), True)
-            expect(f"{kind} again is {verdicts}", verdicts - {"duplicate", "perhaps"}, set())
+            expect(f"{kind} again is {verdicts}", verdicts - {"duplicate", "retried", "perhaps"}, set())
         say("never sent:", c.send(some("missed", timely), True))
     counts = c.counts(late - 40, time.time(), *more); counts.pop("noise", None)
     say(collections.Counter((meter.split("-")[0], n) for meter, n in counts.items()))

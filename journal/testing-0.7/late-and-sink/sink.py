@@ -19,7 +19,8 @@ def postgres():
 
 def export_as_nobody(c, t):
     folder = TMP + "/out"; os.mkdir(folder); shutil.chown(folder, "nobody")
-    env = dict(PATH=os.environ["PATH"], SWITCHYARD_TOKEN=c.info()["token"])
+    # Like a container with a read-only root, this user can write to no home and no folder for temporary files.
+    env = dict(PATH=os.environ["PATH"], SWITCHYARD_CLI_JAVA_OPTS="-Djava.io.tmpdir=/usr", SWITCHYARD_TOKEN=c.info()["token"])
     for name, owner, group, acl in (("own", "nobody", "nogroup", "u:daemon:r,g::-"), ("plain", "nobody", "nogroup", None),
                                     ("foreign", "root", "root", "u:nobody:rw,u:daemon:r,g::r")):
         file = f"{folder}/{name}.csv"; open(file, "w").close(); shutil.chown(file, owner, group); os.chmod(file, 0o640)

@@ -52,7 +52,7 @@ public final class Vouchers {
 
     /**
      * A listed event with this time or an earlier one needs a voucher. A copy can be backfilled with any time, so the forgotten
-     * times do not bound it. But it came after the listing, which was over {@code lateness} after the listed time.
+     * times do not bound it. But it came after the listing, which was over {@code latenessS} after the listed time.
      */
     public static long neededForListedThroughS(long forgottenThroughS, long rememberedSinceS, long latenessS) {
         return forgottenThroughS == Long.MIN_VALUE
