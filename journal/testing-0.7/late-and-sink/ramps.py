@@ -40,8 +40,8 @@ def body():
     refused("after the guard")
     expect("the same deploy", c.run("deploy", "v2", "--jar", jar, "--set", "k=1").returncode, 1)
     c.must("down"); c.must("up"); refused("after a restart")
-    c.must("patch", "v2", "--set", "k=1"); refused("with its setting only")
-    c.must("patch", "v2", "--jar", jar); c.must("ramp", "set", "v2", "100")
+    c.must("patch", "v2", "--jar", jar); refused("with its jar only")
+    c.must("patch", "v2", "--set", "k=1"); c.must("ramp", "set", "v2", "100")
     time.sleep(12); say(c.run("rollback", "--recompute").stdout); refused("after a recompute")
 
 

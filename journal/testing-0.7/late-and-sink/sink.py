@@ -1,4 +1,4 @@
-"""A sink and a cluster of 0.6 are upgraded, and restored twice. Then `export --out` as a user who is not root. Run it as root."""
+"""A sink and a cluster of 0.6 are upgraded, and restored three times. Then `export --out` as a user who is not root. Run it as root."""
 import glob, shutil
 from kit import *
 
@@ -28,8 +28,7 @@ def export_as_nobody(c, t):
         before = sh("getfacl", "-cp", file).stdout
         done = sh(os.path.abspath(NEW) + "/switchyard", "export", "--url", c.info()["processes"][0]["url"], "--from", iso(t), "--to", iso(t + 10), "--out", file,
                   user="nobody", group="nogroup", extra_groups=[], env=env)
-        say(done.stderr.strip())
-        expect(f"export over the {name} file", (done.returncode, "acme" in open(file).read()), (0, True))
+        expect(f"export over the {name} file", (done.returncode, "acme" in open(file).read(), "JNA" in done.stderr), (0, True, False))
         expect("its ACL", sh("getfacl", "-cp", file).stdout, before.replace("group::r--", "group::---") if name == "foreign" else before)
 
 
@@ -70,16 +69,19 @@ def body():
     expect("the tie is named", "'z'" in c.run("export", "--from", iso(u), "--to", iso(u + 10)).stderr, True)
     say("warnings:", c.call("/v1/status")[1].get("warnings"))
     cursors = [c.call("/v1/changes?after=0")[1]["cursor"]]
-    for i, name in enumerate("bc"):
+    for i, (name, backup) in enumerate([("b", "first"), ("c", "of-b"), ("sibling", "first")]):
         c.must("down")
         c = Cluster(name, *SHORT, "--meters", meters, "--await-restore", port=PORT + 20 * (i + 1))
-        c.must("restore", TMP + "/first")
+        c.must("restore", f"{TMP}/{backup}")
         time.sleep(25)
-        say("sink:", (lambda done: (done.returncode, done.stderr.strip()))(sink(c)))
-        expect(f"known totals after restore {i + 1}", known(), right)
-        say("the lost cluster's cursor:", (lambda reply: (reply[0], str(reply[1])[:250]))(c.call("/v1/changes?after=" + cursors[0])))
-        if i: expect("a sibling's cursor", c.call("/v1/changes?after=" + cursors[1])[0], 409)
-        cursors.append(wait("a change", lambda: c.send([event(f"{time.time()}", time.time(), meter="x")]) and c.call("/v1/changes?after=0")[1].get("cursor")))
+        c.send([event(name, time.time(), meter="x")])
+        wait("a change", lambda: c.call("/v1/changes?after=0")[1].get("changes"))
+        expect(f"the sink on {name}", sink(c).returncode, int(name == "sibling"))
+        expect("known totals", known(), right)
+        expect("the first cluster's cursor", c.call("/v1/changes?after=" + cursors[0])[0], 200)
+        if i: expect("b's cursor", c.call("/v1/changes?after=" + cursors[1])[0], 409 if name == "sibling" else 200)
+        cursors.append(c.call("/v1/changes?after=0")[1]["cursor"])
+        c.must("backup", f"{TMP}/of-{name}")
     for bad in "1_", "_", "1_zz", "-1", cursors[-1] + "0", "9" * 30:
         expect(f"the cursor {bad}", c.call("/v1/changes?after=" + bad)[0] in (400, 409), True)
 
