@@ -11,6 +11,7 @@ The sweep was told "never counted", and moved the list's proof past the copy. Th
 
 **Not chosen.** Dating each backfill's identity with the present would be one line. But an import of history in order of time, into an idle cluster, would be refused once it had run for one `--remember`.
 
-A sender's own backfill is judged as before: with a new time, and after `--remember`, it is a new event.
+A sender's own backfill is judged as before: with a new time, after `--remember`, and on a log that has forgotten no later time, it is a new event.
+The first form of the test met that on one of four logs after a widening, and now sends live events to all.
 
 **Test.** `OldLateEventsTest.aCopyWithAnEarlierTimeThatNobodyWatchedIsNotBilledAgain` in the simulator. The seeds' rule no longer lets the list vouch past a copy with an earlier time.

@@ -92,6 +92,8 @@ class OldLateEventsTest {
         }
         new LateBiller(script.simulation).watch();
         script.world.runFor(30_000);
+        // Enough to reach every log. In one that has forgotten no such time, a sender's backfill is a new event.
+        Stream.generate(() -> withTimeNow(script.event(0, 1))).limit(60).forEach(script::send);
         forgetAll();
 
         assertThat(listed.stream().map(this::backfill)).containsOnly(expected);
