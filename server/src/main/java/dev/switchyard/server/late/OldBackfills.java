@@ -5,6 +5,7 @@ import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.Vouchers;
 import dev.switchyard.core.refusal.ListCheck;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.ClusterVersion;
@@ -61,8 +62,9 @@ public final class OldBackfills {
 
     /** As {@link LateHost#submit}. An old event whose proof takes long is unknown, and the work on it goes on. */
     public CompletableFuture<Verdicts> judge(int log, Bytes events, Intake intake) {
-        if (host.timeline().routing().clusterVersion() < ClusterVersion.THIRD) {
-            return host.submit(log, events, intake);
+        Routing known = host.timeline().routing();
+        if (known.clusterVersion() < ClusterVersion.THIRD) {
+            return host.submit(log, events, intake).thenCompose(verdicts -> unlessBehind(log, known, verdicts));
         }
         // A run has one log time, so it is submitted once, and its vouchers come first.
         return doubtfulThroughS(log, intake)
@@ -83,6 +85,16 @@ public final class OldBackfills {
                         .thenApply(memory -> Vouchers.neededForListedThroughS(
                                 forgottenS, memory.rememberedSinceS(), settings.latenessS()))
                         .exceptionally(failure -> forgottenS);
+    }
+
+    /** A node that has just started may lead a log before it has heard that the cluster keeps vouchers. */
+    private CompletableFuture<Verdicts> unlessBehind(int log, Routing known, Verdicts verdicts) {
+        return doubtsOf(verdicts).isEmpty()
+                ? CompletableFuture.completedFuture(verdicts)
+                : host.memory(log)
+                        .handle((memory, failure) -> failure == null && memory.epoch() <= known.newestNumber()
+                                ? verdicts
+                                : Verdicts.of(Verdicts.Outcome.IN_DOUBT));
     }
 
     /** Has the leader look listed events up. {@code too_late} then says that no copy has counted. */
