@@ -10,6 +10,7 @@ everyone else carries those bytes. The targets were half the CPU, 110 bytes betw
 | --- | --- | --- | --- | --- |
 | Bytes from a gateway to a leader | 104 | 104 | 54 | |
 | Bytes between three nodes, by addition | 175 | 164 | **99** | 110 |
+| The same counted on the sockets, with all other traffic | 184 to 226 | 173 to 198 | 102 to 119 | |
 | Bytes in the log | 36.9 | 31.2 | 31.2 | 28, missed |
 | From JSON to the entry on one thread, ns | 533 | 500 | 636, and 140 more at the followers | Half, missed |
 | Of that, on the leader's thread | 136 | 112 | 107 | |
@@ -79,7 +80,21 @@ Four clusters at once on 32 cores, [side by side](blocks-from-the-gateway/side-b
 
 So blocks cost 5 to 9% on loopback, and leaving out fingerprints 4% more.
 
-Rows judged in place were timed only by stage, above. The top rate, the held-out loads, a Java client's runs and the archive's cost were not measured.
+## As it is now
+
+Three clusters at once in the same way, with only these changes between before and after. Bytes between nodes are all that their sockets carried, reads and the ledger included. Every total was exact.
+
+| Load | Cost before | Cost after | Bytes between nodes, before | After | Bytes to disk, before; after |
+| --- | --- | --- | --- | --- | --- |
+| Meterline, 1.2M/s, as rows | 3.13, 2.92, 2.81 | 2.59, 2.80, 2.99 | 185, 201, 205 | 188, 173, 198 | 155; 138 |
+| The same as between zones | 3.13, 2.84, 2.79 | 2.93, 2.98, 3.28 | 185, 226, 184 | 102, 119, 115 | 155; 139 |
+| Small senders, as rows | 17.2, 16.0, 14.4 | 14.5, 15.2, 15.7 | 639, 512, 600 | 628, 618, 523 | 620; 610 |
+
+Rows cost what they did, within the noise. Blocks cost 13%, 7% and 10% more than rows in the same run, and send three fifths of 0.6's bytes.
+Meterline's ack p99 was 68, 44 and 42 ms before, and 305, 46 and 53 after. In that worst run all three clusters, which share a disk, had 250 ms or more; the cause was not looked for.
+
+Dealing a log into the archive's 128 slices takes 542 ns an event against 496, and for varied senders 865 against 1,037, in one run each.
+The top rate, the held-out loads, a Java client's runs and one-core nodes were not measured.
 
 Counted on the sockets at only 60,000 events/s, where runs are short and heartbeats weigh, nodes sent each other 205 bytes an event as rows and 147 as blocks, in one run each.
 
