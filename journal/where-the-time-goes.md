@@ -141,3 +141,13 @@ The last two rows are a second, fuller run, with four minutes of stutter. The la
 - **Memory cannot be evenly full.** The fullest node holds twice as many identities as the emptiest, and refuses events at its cap. A cap of 330 times the rate for each machine leaves it about 80% full, and 280 times up to 97%. Control then moves replicas, which made spans with a p99 of 2 to 5 s before the stutter began.
 - With no cap and no stutter, the cluster at 120,000 had only 6 of 25 spans under 250 ms, through its ramp. [An earlier one](real-network.md), on calmer hosts and with no ramp, had held that rate.
 - Senders' machines are held back too, one by 69%. Use three or more, and take the middle one.
+
+## After the first changes
+
+Three changes bear on the 12-machine figure: [leaders leave a machine that stalls](sick-machines.md), a leader commits on its own loop, and gateways send blocks between zones. The last is a default on arithmetic alone.
+Two questions need separate machines again:
+
+1. With one machine stuttering, do 12 now hold an ack p99 under 250 ms, at a rate that 0.6 could not?
+2. Where the network uses the machines' own cores, do blocks between zones cost more than they save?
+
+Three clusters of 12 take the three builds in turn, so that each build meets each set of machines.
