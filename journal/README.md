@@ -33,6 +33,9 @@ written before any code.
 | | [Failover](failover.md) | How is a leader replaced sooner, and handed back gently? |
 | | [Small nodes](small-nodes.md) | Who waits under overload, and how long is a leader's silence borne? |
 | | [Small nodes again](cold-and-flooded.md) | What did a silent node, a flood and cold code still cost? |
+| | [Detours](detours.md) | How does a call get past one cut link? |
+| | [Sick machines](sick-machines.md) | How is a machine that stalls told from noise? |
+| | [Rolling restarts](rolling-restarts.md) | Why did a planned restart collapse under load? |
 | Control | [Control order](control-order.md) | One order of ticks and epochs, or a two-phase handoff? |
 | | [Changing control's rules](changing-controls-rules.md) | How does a rule change without changing what old entries did? |
 | | [Control logs results](control-logs-results.md) | How does a replay stop depending on the rules? |
@@ -65,6 +68,7 @@ written before any code.
 | | [Parked events](parked-events.md) | How do events from fast clocks take bounded memory? |
 | | [Refusals](refusals.md) | How does a refused event outlive the node that refused it? |
 | | [Refusals in the log](refusals-in-the-log.md) | How does a late event cost little more than an accepted one? |
+| | [Late events stay billable](late-events-stay-billable.md) | How is an event billed once after its identity is forgotten? |
 | | [Routing and failover](routing-and-failover.md) | How do senders gather events and follow a new leader? |
 | | [Identity store](identity-store.md) | Full fingerprints in memory, or short tags confirmed on disk? |
 | | [Identity growth](identity-growth.md) | How does the index stay under 6 bytes while it grows? |
@@ -81,8 +85,13 @@ written before any code.
 | | [A fixed grid](grid.md) | How do calls grow only with the square root of the cluster? |
 | | [12 and 48 machines](real-network.md) | What does each hold, with one distribution of tenants? |
 | | [Two hundred machines](two-hundred-machines.md) | What do they hold, and what sets the limit? |
+| | [The inbox](inbox.md) | How can an ack wait for one log, and each identity still count once? |
+| | [Senders choose](senders-choose.md) | How is a request timed, and what does choosing a node gain? |
 | | [Commit schedule](commit-schedule.md) | When do workers send rows to the ledger? |
 | Speed | [Cost per event](cost-per-event.md) | What halved the baseline's cost, and what did not? |
+| | [Where the time goes](where-the-time-goes.md) | What does the main job wait for at full size, and what do 12 machines hold? |
+| | [Blocks from the gateway](blocks-from-the-gateway.md) | What does an event cost in bytes and CPU if the gateway makes its block? |
+| | [One loop for an entry](one-loop-for-an-entry.md) | What does a shorter chain of threads save? |
 | | [Real traffic](real-traffic.md) | What does Meterline's load cost now, and why is it not six times cheaper? |
 | | [Worker feed](worker-feed.md) | What does a worker cost, and why is a ramp dearer? |
 | | [Worker tallies](worker-tallies.md) | What halved the workers' cost, and what do other aggregates cost beside sums? |
@@ -117,6 +126,7 @@ written before any code.
 | | [Levels and doubts](levels-and-doubts.md) | What does a level do while its job is not known? |
 | | [The archive](archive.md) | How does one layout serve disputes, repairs and a restore? |
 | | [A restore decides nothing](restore-decides-nothing.md) | How does an archive give back what was decided? |
+| | [A restore loads state](restore-loads-state.md) | Which copies of the groups make a whole cluster? |
 | Around it | [Local cluster](local-cluster.md) | How does `up` found once, and know its processes? |
 | | [Kubernetes](kubernetes.md) | What holds a rolling update until a node has caught up? |
 | | [Kafka redelivery](kafka-redelivery.md) | Did a dead letter's event count after all? |
