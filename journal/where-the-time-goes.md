@@ -151,3 +151,34 @@ Two questions need separate machines again:
 2. Where the network uses the machines' own cores, do blocks between zones cost more than they save?
 
 Three clusters of 12 take the three builds in turn, so that each build meets each set of machines.
+
+Each ran 60,000 events/s a machine for six minutes, with the settings above, a cap of 17.5M identities, senders that choose, and a guarded ramp to 100% from the second minute to the last.
+The builds were 0.6's event path with the timing of phases (9d9abc8a), and a7b1d707 with and without `-Dswitchyard.saveBytes=false`. The median node's identities reached about 80% of the cap, and the fullest's 81 to 99%. Every total was exact.
+
+The leader of one log stuttered for the last three minutes, which the table covers, with every span. In the first round it did not, through a mistake in the script, so that round is the calm one. Hosts took 1 to 4% of the median machine.
+
+| Build | Round | Ack median | p99 of the typical span | Of the worst | Spans over 250 ms, of 18 | Percent of the median machine: the node computing; sending; idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.6 | Calm | 48 | 81 | 100 | 0 | 14.7; 25.2; 57 |
+| | Stutter | 58 | 262 | 387 | **17** | 16.0; 25.7; 50 |
+| | Stutter | 66 | 284 | 315 | **18** | 16.6; 25.7; 51 |
+| Blocks, the default | Calm | 50 | 111 | 251 | 1 | 16.6; 23.7; 55 |
+| | Stutter | 53 | 99 | 320 | 2 | 15.9; 23.6; 53 |
+| | Stutter | 50 | 80 | 284 | 1 | 17.7; 24.6; 52 |
+| Rows | Calm | 47 | 75 | 273 | 1 | 15.2; 24.2; 54 |
+| | Stutter | 54 | 120 | 252 | 1 | 16.1; 25.9; 51 |
+| | Stutter | 54 | 126 | 432 | 2 | 14.6; 24.4; 49 |
+
+The shares are of the whole six minutes. Sending is the node's time in the kernel, with interrupts and the network's tunnels. The disk took 1 to 1.5%. The limit of an ack is still 5 ms.
+
+1. **A stutter now costs one span, where it cost all.** The worst span of each of the four runs was the one in which the stutter began. After it, the stutterer led nothing, and the p99 was near a calm cluster's.
+   No higher rate was tried, so this is a floor of 60,000 a machine against a target of 300,000, and only for a cluster that has settled.
+2. **Blocks between zones are a draw.** The node computes about a tenth more and the tunnels use less, and the sums are within the runs' spread. So the default stays, for the traffic's price and not for speed.
+
+**What stands in the way now.**
+
+- **The first three minutes, in every build.** 5 to 8 of their 18 spans were over 250 ms, and the worst had 0.6 to 2.5 s. In them the code is cold, a large tenant is spread, v2 is deployed, and control moves about ten replicas, some of them twice, as identities fill.
+  These runs do not tell the four apart. In the one report that was read for it, the slowest 1% spent 360 of 540 ms in the leader's queue.
+- **A typical ack is mostly rounds:** 12 ms in the gateway's, and 20 in the leader's cut, against 6 for the commit and 5 on the network. Machines are still idle for half of the time. [The inbox](inbox.md) is meant to take both waits out of the ack.
+
+The main job at full size has not run on these changes.
