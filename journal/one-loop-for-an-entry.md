@@ -163,3 +163,8 @@ None of these was built.
 - That Ratis's two threads were a large part of an entry. Their 100 ms a second were mostly the applying and answering that they did, which only moved.
 - That a wake-up was nearly free, because a crowded machine showed no gain from removing one. Its cores never slept.
 - That a gain in a bare loop of syncs would carry over. That of zeros did, and that of a hole did not.
+
+## Power cuts
+
+Zeros ahead change what a log's end looks like after a crash, and killing a process keeps the page cache. So three VMs at a7b1d707 took 1,500 single events a second, and lost their unsynced writes: one alone, and then all three, twice.
+All 148,532 accepted events were exact, with 882 once in doubt. The longest gap in acks was 6.5 s. It is one run.

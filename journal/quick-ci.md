@@ -58,3 +58,31 @@ Three runs of CI failed on commits that had just passed it, each in another test
 | The long system tests after the other parts | Chosen. A run takes about half an hour, where it took 16 to 22 minutes. |
 
 That alone would only have made the races rarer. So the tests were also run with their JVMs paused, their syncs slowed and their cores crowded, and about twenty causes were [mended](bugs).
+
+## All parts at once again
+
+By 0.6 a run took 38 minutes: each of six parts built its own copy, and the long system tests waited for all the others. The target was 20.
+
+Each part was timed with all its descendants' CPU, orphaned nodes included, while other work kept the machine at a load of about 120.
+
+| Part | CPU-s | Wall, s |
+| --- | --- | --- |
+| The long system tests, 12 classes at a time | 12,000 | 980 |
+| The long tests of modules, most of it simulated seeds | 2,050 | 890 |
+| Lint, and the planted mistakes | 1,200 | 640 |
+| The upgrade, until it failed at its two thirds | 770 | 450 |
+| Kubernetes | 180 | 170 |
+| One build | 110 | 20 |
+
+A whole run is about 22,000 CPU-s, or 11.5 minutes of 32 cores, so 20 leaves room only if nothing waits. The long system tests passed in that crowd, so the races that had made them run last were mended.
+
+| Option | Outcome |
+| --- | --- |
+| Start every part at once | Chosen. |
+| Parts that only compute run in a session with a nice value of its own | Chosen. A process's nice value counts only within its session, so `nice` alone had not made them yield to nodes. At a load of 250 it starved one simulation past its limit of five minutes. |
+| One build, copied with its `target` folders | Chosen, though it saves only 110 CPU-s a part. The guess had been that builds were much of the time. Maven compiled everything again at the new path, until its incremental check was turned off. |
+| Several test classes at a time in the README's command | Chosen: one for each 8 cores, so nothing changes on two. It had taken 808 s before its system tests began. |
+| An archive of classes for the tests' nodes | Not built. A start costs 5 CPU-s, and there are about 900, so it might save a tenth of a run. |
+| The slowest classes first | Not built. Surefire's order needs a file of past times, and the longest class takes 460 s. |
+
+Two runs beside other work took 1,210 and 1,492 s, at loads of 135 and 225. They include a new part: the roll from 0.5.0 stayed when the one from 0.6.0 came, since only it reads that release's archive.
