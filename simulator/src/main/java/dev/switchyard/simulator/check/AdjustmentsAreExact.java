@@ -192,6 +192,10 @@ public final class AdjustmentsAreExact {
         return billed.contains(event);
     }
 
+    public int recorded() {
+        return billed.size();
+    }
+
     public boolean areAllRecorded() {
         return billed.size() == events.backfilled().size();
     }
