@@ -95,7 +95,7 @@ So for the last five, the evidence is the argument above and the trial by hand. 
 
 Seeds 31 to 930, on commit 191d304d, checked 47,711 invoices, and three seeds failed. In two, `ReadersGoOn` had never been shown a window that came from a backup. Both pass now that it is.
 The third, like seed 125 in CI, ran out of its 120 s for backfills to become adjustments. I first blamed a held bucket. In 125 it was the model's own pace: steps of 200 bytes of rows take about one event each, a tenth of all runs stall for up to 4 s, and the resend had left 200 events.
-Of the last 100 s, 93 were spent in the model's workers, and with more time every check passed. So that wait now goes on for as long as 50 more are recorded in each 120 s. A larger fixed limit would fail again with a larger resend.
+Of the last 100 s, 93 were spent in the model's workers, and with more time every check passed. The limit stays, and that seed is [an open bug](bugs/resent-backfills-are-slow.md).
 
 ## What was wrong at first
 

@@ -34,8 +34,6 @@ import java.util.stream.Stream;
 final class Recovery {
     private static final long HOUR_S = 3600;
     private static final int INVOICES = 40;
-    /** With the smallest steps and stalling workers, about 120 are recorded within the limit. A resend can bring more. */
-    private static final int BACKFILLS = 50;
 
     private final Simulation simulation;
     private final World world;
@@ -68,7 +66,7 @@ final class Recovery {
             return referee.events.windows().stream().allMatch(referee.ledger().reads()::isSealed);
         });
 
-        simulation.awaitBacklog("backfills to become adjustments", referee.adjustments::recorded, BACKFILLS, () -> {
+        simulation.await("backfills to become adjustments", () -> {
             patchFailingVersions();
             replaceFailingRestaters();
             replaceFailingBases();

@@ -24,7 +24,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -302,16 +301,6 @@ final class Simulation {
 
     void await(String what, BooleanSupplier done) {
         Violation.unless(world.runUntil(done, 370, LIMIT_MS), "waited %d s for %s", LIMIT_MS / 1000, what);
-    }
-
-    /** For a backlog of any size. Each time the limit has passed, at least {@code least} more of it must be finished. */
-    void awaitBacklog(String what, IntSupplier finished, int least, BooleanSupplier done) {
-        int before = finished.getAsInt();
-        while (!world.runUntil(done, 370, LIMIT_MS)) {
-            int more = finished.getAsInt() - before;
-            Violation.unless(more >= least, "waited %d s for %s, and only %d did", LIMIT_MS / 1000, what, more);
-            before += more;
-        }
     }
 
     /** One that was sent here or to an earlier cluster: often a backfill, and often a recent one. */

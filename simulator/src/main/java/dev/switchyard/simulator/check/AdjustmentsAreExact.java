@@ -192,10 +192,6 @@ public final class AdjustmentsAreExact {
         return billed.contains(event);
     }
 
-    public int recorded() {
-        return billed.size();
-    }
-
     public boolean areAllRecorded() {
         return billed.size() == events.backfilled().size();
     }
