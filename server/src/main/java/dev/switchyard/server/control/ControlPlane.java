@@ -432,7 +432,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
                 && steward.replicas().values().stream()
                         .anyMatch(each -> each.status().leading())) {
             ask(Methods.SUCCESSORS, SUCCESSORS_TIMEOUT, config.self().name(), ReplicaInstruction[].class)
-                    .thenCompose(errands -> steward.run(List.of(errands)))
+                    .thenCompose(errands -> steward.run(List.of(errands), "since this node stops"))
                     .orTimeout(HANDOVER_TIMEOUT_MS, TimeUnit.MILLISECONDS)
                     .exceptionally(unanswered -> null)
                     .join();

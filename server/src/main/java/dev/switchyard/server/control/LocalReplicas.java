@@ -176,13 +176,18 @@ final class LocalReplicas {
 
     /** Completes once all have ended, in whatever way. */
     CompletableFuture<Void> run(List<ReplicaInstruction> errands) {
+        return run(errands, "as control asks");
+    }
+
+    /** @param why for the log */
+    CompletableFuture<Void> run(List<ReplicaInstruction> errands, String why) {
         List<CompletableFuture<?>> begun = new ArrayList<>();
         for (ReplicaInstruction errand : errands) {
             Replica replica = replicas().get(errand.group());
             if (replica != null && replica.status().leading() && busy.add(errand.group())) {
                 CompletableFuture<Void> done = errand.moveTo() != null
                         ? replica.moveTo(errand.moveTo())
-                        : handOver(replica, errand.group(), Objects.requireNonNull(errand.handOverTo()));
+                        : handOver(replica, errand.group(), Objects.requireNonNull(errand.handOverTo()), why);
                 begun.add(done.whenComplete((nothing, failure) -> {
                             busy.remove(errand.group());
                             if (failure != null) {
@@ -196,8 +201,8 @@ final class LocalReplicas {
     }
 
     /** The log tells such a change of leader from an election. */
-    private static CompletableFuture<Void> handOver(Replica replica, GroupId group, String node) {
-        LOG.info("Handing {} over to {}", group, node);
+    private static CompletableFuture<Void> handOver(Replica replica, GroupId group, String node, String why) {
+        LOG.info("Handing {} over to {}, {}", group, node, why);
         return replica.handOver(node);
     }
 
