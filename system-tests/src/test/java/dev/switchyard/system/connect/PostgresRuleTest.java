@@ -96,9 +96,11 @@ class PostgresRuleTest {
                         .containsAll(before);
             }
         } finally {
-            reader.shutdownNow();
+            // An interrupt during a login would count as an answer of the driver's.
+            reader.shutdown();
         }
 
+        assertThat(reader.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
         assertThat(answered)
                 .filteredOn(answer -> !answer.text.matches(NAMED) && !answer.text.matches(OUTAGE))
                 .hasSizeGreaterThan(2 * PERIODS.size())
