@@ -86,3 +86,4 @@ A whole run is about 22,000 CPU-s, or 11.5 minutes of 32 cores, so 20 leaves roo
 | The slowest classes first | Not built. Surefire's order needs a file of past times, and the longest class takes 460 s. |
 
 Two runs beside other work took 1,210 and 1,492 s, at loads of 135 and 225. They include a new part: the roll from 0.5.0 stayed when the one from 0.6.0 came, since only it reads that release's archive.
+On an idle machine a run took **991 s**, for 23,900 CPU-s. The long system tests took 956 s, and the README's command 941.

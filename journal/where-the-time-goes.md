@@ -181,4 +181,11 @@ The shares are of the whole six minutes. Sending is the node's time in the kerne
   These runs do not tell the four apart. In the one report that was read for it, the slowest 1% spent 360 of 540 ms in the leader's queue.
 - **A typical ack is mostly rounds:** 12 ms in the gateway's, and 20 in the leader's cut, against 6 for the commit and 5 on the network. Machines are still idle for half of the time. [The inbox](inbox.md) is meant to take both waits out of the ack.
 
+**An event's cost has not moved.** Three warm nodes on one idle machine took 2M events/s through a guarded ramp, in alternate runs with one generator: `bench --warm 30s --windows 10s --warm-up 10s --seconds 15 --rate 2000000`. All were exact.
+
+| | CPU-s a million | Ack p99, ms |
+| --- | --- | --- |
+| 0.6 | 2.52, 2.47, 2.28 | 36, 114, 27 |
+| 08596fea | 2.58, 2.30, 2.24 | 88, 32, 28 |
+
 The main job at full size has not run on these changes.
