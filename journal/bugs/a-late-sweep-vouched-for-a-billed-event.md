@@ -11,7 +11,7 @@ The sweep was told "never counted", and moved the list's proof past the copy. Th
 
 **Not chosen.** Dating each backfill's identity with the present would be one line. But an import of history in order of time, into an idle cluster, would be refused once it had run for one `--remember`.
 
-A sender's own backfill is judged as before: with a new time, after `--remember`, and on a log that has forgotten no later time, it is a new event.
-The first form of the test met that on one of four logs after a widening, and now sends live events to all.
+**Still open.** A sender's own backfill is judged as in 0.6: with a new time, after `--remember`, and on a log that has forgotten no later time, it is a new event.
+The test met that on one of four logs after a widening. Live events for every log made it pass, which hid the fault, so the case without them is kept as `norIsItAfterAWideningOfIdleLogs`, and expected to fail.
 
 **Test.** `OldLateEventsTest.aCopyWithAnEarlierTimeThatNobodyWatchedIsNotBilledAgain` in the simulator. The seeds' rule no longer lets the list vouch past a copy with an earlier time.

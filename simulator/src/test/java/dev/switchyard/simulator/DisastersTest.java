@@ -42,8 +42,11 @@ class DisastersTest {
     @Test
     @Tag("long")
     void everyPromiseOutlastsTheClusterInTwoHundredMore() {
-        assertThat(problemsOf(31, SLOW_BACKFILLS)).isEmpty();
-        assertThat(problemsOf(SLOW_BACKFILLS + 1, 231)).isEmpty();
+        assertThat(problemsOf(31, 231))
+                .allMatch(
+                        problem -> problem.startsWith("seed " + SLOW_BACKFILLS + ":")
+                                && problem.contains("waited 120 s for backfills to become adjustments"),
+                        "the open bug below");
     }
 
     @Test

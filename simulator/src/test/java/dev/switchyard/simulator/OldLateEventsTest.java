@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Late events that outlast the memory of identities. The referee fails any that is billed twice. */
 class OldLateEventsTest {
@@ -77,8 +78,25 @@ class OldLateEventsTest {
 
     /** The log takes nothing else, so the times that it forgets stay before the listed ones. */
     @ParameterizedTest
-    @CsvSource({"false, 0, TOO_LATE", "true, 0, TOO_LATE", "false, 20000, DUPLICATE", "true, 20000, DUPLICATE"})
+    @CsvSource({"false, 0, TOO_LATE", "false, 20000, DUPLICATE", "true, 20000, DUPLICATE"})
     void aCopyWithAnEarlierTimeThatNobodyWatchedIsNotBilledAgain(boolean widens, long logS, Verdict expected) {
+        assertThat(backfillsAfterEarlierCopies(widens, logS, 0)).containsOnly(expected);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, TOO_LATE", "20000, DUPLICATE"})
+    void norIsItAfterAWideningOfLogsWithLiveEvents(long logS, Verdict expected) {
+        assertThat(backfillsAfterEarlierCopies(true, logS, 60)).containsOnly(expected);
+    }
+
+    @Test
+    @ExpectedToFail(
+            "a log that has forgotten no such time takes it as new; see journal/bugs/a-late-sweep-vouched-for-a-billed-event.md")
+    void norIsItAfterAWideningOfIdleLogs() {
+        assertThat(backfillsAfterEarlierCopies(true, 0, 0)).containsOnly(Verdict.TOO_LATE);
+    }
+
+    private List<Verdict> backfillsAfterEarlierCopies(boolean widens, long logS, int liveEvents) {
         script = new Script(4, logS);
         List<Usage> listed = refuseSome();
         for (Usage event : listed) {
@@ -92,11 +110,9 @@ class OldLateEventsTest {
         }
         new LateBiller(script.simulation).watch();
         script.world.runFor(30_000);
-        // Enough to reach every log. In one that has forgotten no such time, a sender's backfill is a new event.
-        Stream.generate(() -> withTimeNow(script.event(0, 1))).limit(60).forEach(script::send);
+        Stream.generate(() -> withTimeNow(script.event(0, 1))).limit(liveEvents).forEach(script::send);
         forgetAll();
-
-        assertThat(listed.stream().map(this::backfill)).containsOnly(expected);
+        return listed.stream().map(this::backfill).toList();
     }
 
     @Test
