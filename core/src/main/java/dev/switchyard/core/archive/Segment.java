@@ -10,6 +10,7 @@ import dev.switchyard.protocol.Decoder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
@@ -56,6 +57,29 @@ public record Segment(SegmentHeader header, Bytes backfills, Bytes arrivals, Lis
         }
         calls.sort(Comparator.comparingLong(Logged::timeS));
         calls.forEach(call -> call.item.run());
+    }
+
+    /** Without what was logged at that time or later. Each section is in order of time, so no block loses a name that it needs. */
+    Segment before(long timeS) {
+        if (header.throughS() < timeS) {
+            return this;
+        }
+        return new Segment(
+                header.endingAt(timeS),
+                before(timeS, backfills, EventBlock::read),
+                before(timeS, arrivals, Arrival::read),
+                slices.stream()
+                        .map(slice -> before(timeS, slice, EventBlock::read))
+                        .toList());
+    }
+
+    private static Bytes before(long timeS, Bytes section, Consumer<Decoder> reader) {
+        int length = 0;
+        for (Decoder in = new Decoder(section); in.hasMore() && in.getVarint() < timeS; ) {
+            reader.accept(in);
+            length = in.position() - section.offset();
+        }
+        return new Bytes(section.array(), section.offset(), length);
     }
 
     long bytes() {

@@ -29,6 +29,11 @@ public record SegmentHeader(
         return to.timeS();
     }
 
+    SegmentHeader endingAt(long timeS) {
+        return new SegmentHeader(
+                number, from, new LogPlace(timeS, 0), oldest, wholeFromS, backfills, served, forgottenThroughS);
+    }
+
     Bytes encode() {
         Encoder out = to.write(from.write(new Encoder().putVarint(number)))
                 .putVarint(oldest)

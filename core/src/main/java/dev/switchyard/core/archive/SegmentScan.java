@@ -24,6 +24,8 @@ public final class SegmentScan {
     private long lastBytes = AHEAD_BYTES;
     private boolean placed;
     private long next;
+    private @Nullable SegmentScan first;
+    private long beforeS = Long.MAX_VALUE;
 
     private SegmentScan(ArchivedLog log, SegmentHeader newest, ReadAhead readAhead, boolean withArrivals) {
         this.log = log;
@@ -65,8 +67,27 @@ public final class SegmentScan {
         }
     }
 
+    /** It gives an earlier archive's segments first, and of its own only what was logged before that time. */
+    SegmentScan between(@Nullable SegmentScan earlier, long endS) {
+        first = earlier;
+        beforeS = endS;
+        return this;
+    }
+
     /** Null at the end. A segment may have other events too. */
     public @Nullable Segment next() {
+        Segment earlier = first == null ? null : first.next();
+        if (earlier != null) {
+            return earlier;
+        }
+        first = null;
+        boolean ended = (last != null && last.throughS() >= beforeS)
+                || (!stretches.isEmpty() && stretches.element().firstS >= beforeS);
+        Segment own = ended ? null : nextOwn();
+        return own == null || own.header().from().timeS() >= beforeS ? null : own.before(beforeS);
+    }
+
+    private @Nullable Segment nextOwn() {
         while (last != null && !stretches.isEmpty() && last.throughS() > stretches.element().lastS) {
             stretches.remove();
             started.clear();

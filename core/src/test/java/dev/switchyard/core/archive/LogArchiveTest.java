@@ -38,6 +38,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -52,6 +53,8 @@ class LogArchiveTest {
     private final MemoryStore store = new MemoryStore();
     private final ArchivedLog archive = new ArchivedLog(store, OWNER, 0);
     private WrittenLog log;
+    private ArchivedLog written = archive;
+    private Supplier<ArchivedEvents> readable = () -> ArchivedEvents.of(archive, ReadAhead.NONE);
 
     /** A replica that has applied a part of the log, and trimmed another. */
     private final class Replica implements LogArchiver.Source {
@@ -85,7 +88,7 @@ class LogArchiveTest {
             try {
                 archiver = archiver != null
                         ? archiver
-                        : new LogArchiver(SETTINGS, new KeySeeds(3, 4), archive, this, segmentBytes);
+                        : new LogArchiver(SETTINGS, new KeySeeds(3, 4), written, this, segmentBytes);
                 return archiver.step(keptS);
             } catch (ArchiveException e) {
                 assertThat(e.isLasting()).as(e.getMessage()).isFalse();
@@ -340,6 +343,36 @@ class LogArchiveTest {
         assertListed("t1", FIRST_S, log.timeS());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void archivesOfClustersThatFollowedEachOtherGiveEachEventOnce(int seed) {
+        write(seed, 200, 3);
+        ArchivedEvents first = archivedFrom(0);
+        ArchivedEvents second = archivedFrom(FIRST_S + 70);
+        ArchivedEvents third = archivedFrom(FIRST_S + 140);
+        assertThat(List.of(first.wholeFromS(), second.wholeFromS(), third.wholeFromS()))
+                .doesNotHaveDuplicates();
+        readable = () -> third.after(second.before(FIRST_S + 161)).after(first.before(FIRST_S + 93));
+
+        assertThat(readable.get().wholeFromS()).isZero();
+        for (long fromS = FIRST_S - 100; fromS < log.timeS(); fromS += 13) {
+            assertListed("t1", fromS, fromS + 60);
+        }
+        assertThat(third.after(first.before(third.wholeFromS() - 1)).wholeFromS())
+                .as("with a gap between them")
+                .isEqualTo(third.wholeFromS());
+    }
+
+    private ArchivedEvents archivedFrom(long trimmedS) {
+        MemoryStore own = new MemoryStore();
+        OWNER.claim(own);
+        written = new ArchivedLog(own, OWNER, 0);
+        Replica replica = new Replica();
+        replica.trimmedS = trimmedS;
+        replica.copyAll(Long.MAX_VALUE);
+        return ArchivedEvents.of(written, ReadAhead.NONE);
+    }
+
     @Test
     void anotherClusterOrFoundingWritesNothing() {
         for (ArchiveOwner other : List.of(new ArchiveOwner("two", FIRST_S), new ArchiveOwner("one", FIRST_S + 1))) {
@@ -355,11 +388,7 @@ class LogArchiveTest {
         List<String> listed = new ArrayList<>();
         for (EventCursor cursor = EventCursor.at(0, query.among(SETTINGS).firstLoggedS()); cursor != null; ) {
             EventPage page = new EventPage(query, cursor, 50 + listed.size());
-            SegmentScan scan = SegmentScan.of(
-                    archive,
-                    archive.newest(),
-                    ReadAhead.NONE,
-                    query.among(SETTINGS).loggedFrom(cursor.loggedS()));
+            SegmentScan scan = readable.get().scan(query.among(SETTINGS).loggedFrom(cursor.loggedS()));
             for (Segment segment = scan.next(); segment != null && !page.isFull(); segment = scan.next()) {
                 segment.forEach(page);
             }

@@ -2,6 +2,7 @@ package dev.switchyard.server.archive;
 
 import dev.switchyard.core.archive.ArchiveException;
 import dev.switchyard.core.archive.ArchiveReplay;
+import dev.switchyard.core.archive.ArchivedEvents;
 import dev.switchyard.core.archive.WantedEvents;
 import dev.switchyard.core.feed.Feed;
 import dev.switchyard.core.feed.LogEntry;
@@ -83,27 +84,27 @@ public final class ArchiveReplays implements AutoCloseable {
         Window span = replay.scope().window();
         long asOfS = Recomputation.asOfS(replay);
         WantedEvents events = WantedEvents.of(replay.scope().buckets(), span.startS(), span.endS() - 1, settings);
-        NodeArchive.View view = view(replay.partition(), events);
+        ArchivedEvents view = view(replay.partition(), events);
         for (long untilMs = Loop.nowMs() + CATCH_UP_MS;
-                view.newest().throughS() < asOfS;
+                view.throughS() < asOfS;
                 view = view(replay.partition(), events)) {
             if (Loop.nowMs() > untilMs) {
                 throw ArchiveException.unreachable("the archive has log " + replay.partition() + " only up to "
-                        + Instant.ofEpochSecond(view.newest().throughS()) + "; status says why");
+                        + Instant.ofEpochSecond(view.throughS()) + "; status says why");
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(LOOK_MS));
         }
         return new ArchiveReplay(view.scan(events), link.timeline().routing(), events.firstLoggedS(), asOfS);
     }
 
-    private NodeArchive.View view(int log, WantedEvents events) {
-        NodeArchive.View view = archive.view(log);
-        if (view == null || view.newest().wholeFromS() > events.firstLoggedS()) {
+    private ArchivedEvents view(int log, WantedEvents events) {
+        ArchivedEvents view = archive.view(log, events.firstLoggedS());
+        if (view == null || view.wholeFromS() > events.firstLoggedS()) {
             throw ArchiveException.lasting(
                     view == null
                             ? "log " + log + " no longer has those events, and the archive has none of it"
                             : "log " + log + " is archived only from "
-                                    + WantedEvents.firstWholeTime(view.newest().wholeFromS(), settings));
+                                    + WantedEvents.firstWholeTime(view.wholeFromS(), settings));
         }
         return view;
     }

@@ -1,14 +1,10 @@
 package dev.switchyard.server.archive;
 
 import dev.switchyard.core.archive.ArchiveOwner;
+import dev.switchyard.core.archive.ArchivedEvents;
 import dev.switchyard.core.archive.ArchivedLog;
 import dev.switchyard.core.archive.ObjectStore;
-import dev.switchyard.core.archive.ReadAhead;
-import dev.switchyard.core.archive.SegmentHeader;
-import dev.switchyard.core.archive.SegmentScan;
-import dev.switchyard.core.archive.WantedEvents;
 import dev.switchyard.core.control.cluster.Charter;
-import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.storage.objects.ObjectStores;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -35,18 +31,6 @@ public final class NodeArchive implements AutoCloseable {
             new DefaultThreadFactory("archive-read", true, Thread.MIN_PRIORITY));
     private final Map<String, ObjectStore> stores = new ConcurrentHashMap<>();
 
-    /** One log's segments, as far as they reach now. */
-    public record View(ArchivedLog log, SegmentHeader newest, ReadAhead readAhead) {
-        public SegmentScan scan(WantedEvents events) {
-            return SegmentScan.of(log, newest, readAhead, events);
-        }
-
-        /** With every identity of those buckets that the log took in between two log times. */
-        public SegmentScan identities(BucketSet buckets, long firstS, long lastS) {
-            return SegmentScan.ofLogTimes(log, newest, readAhead, firstS, lastS, buckets);
-        }
-    }
-
     public NodeArchive(Charter charter, ClusterLink link) {
         this.charter = charter;
         this.link = link;
@@ -68,17 +52,19 @@ public final class NodeArchive implements AutoCloseable {
         return stores.computeIfAbsent(url, ObjectStores::open);
     }
 
-    /** It blocks. Null if nothing of the log is archived. */
-    public @Nullable View view(int log) {
+    /**
+     * It blocks. Null if nothing of the log is archived.
+     *
+     * @param fromS the earliest log time that the caller wants. The result may begin sooner or later.
+     */
+    public @Nullable ArchivedEvents view(int log, long fromS) {
         String url = url();
         ArchiveOwner owner = owner();
         if (url == null || owner == null) {
             return null;
         }
         owner.require(store(url));
-        ArchivedLog archived = new ArchivedLog(store(url), owner, log);
-        SegmentHeader newest = archived.newest();
-        return newest == null ? null : new View(archived, newest, ObjectStores.readAhead(readers));
+        return ArchivedEvents.of(new ArchivedLog(store(url), owner, log), ObjectStores.readAhead(readers));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.switchyard.server.listing;
 
 import dev.switchyard.core.archive.ArchiveException;
+import dev.switchyard.core.archive.ArchivedEvents;
 import dev.switchyard.core.archive.Segment;
 import dev.switchyard.core.archive.SegmentScan;
 import dev.switchyard.core.archive.WantedEvents;
@@ -40,9 +41,9 @@ public final class ArchiveSearch implements AutoCloseable {
 
     private LogPage search(LogPage.Order order, StoredLogs.Extent log) {
         long loggedS = order.after().loggedS();
-        NodeArchive.View view = archive.view(order.after().log());
-        boolean joins = view != null && view.newest().throughS() >= log.oldestS();
-        long keptFromS = view != null && joins ? view.newest().wholeFromS() : log.oldestS();
+        ArchivedEvents view = archive.view(order.after().log(), loggedS);
+        boolean joins = view != null && view.throughS() >= log.oldestS();
+        long keptFromS = view != null && joins ? view.wholeFromS() : log.oldestS();
         if (view == null || loggedS < keptFromS) {
             return LogPage.refused(
                     410,
@@ -52,7 +53,7 @@ public final class ArchiveSearch implements AutoCloseable {
         EventPage page = new EventPage(order.query(), order.after(), order.limit());
         WantedEvents wanted = order.query().among(settings).loggedFrom(loggedS);
         if (order.limit() > 0 && fill(page, view.scan(wanted))) {
-            page.reach(view.newest().throughS());
+            page.reach(view.throughS());
         }
         boolean ended = page.cursor().loggedS() > Math.max(wanted.lastInTimeS(), log.lastBackfillS());
         return LogPage.of(page, ended && !page.isFull(), order, log.routing(), settings);

@@ -1,6 +1,7 @@
 package dev.switchyard.server.listing;
 
 import dev.switchyard.core.archive.ArchiveException;
+import dev.switchyard.core.archive.ArchivedEvents;
 import dev.switchyard.core.archive.Segment;
 import dev.switchyard.core.archive.SegmentScan;
 import dev.switchyard.core.backfill.late.IdentitySearch;
@@ -76,11 +77,11 @@ public final class IdentityHistory implements AutoCloseable {
 
     private void readArchive(int log, long logOldestS, IdentitySearch search) {
         try {
-            NodeArchive.View view = archive.view(log);
-            if (view == null || view.newest().throughS() < logOldestS) {
+            ArchivedEvents view = archive.view(log, search.fromS());
+            if (view == null || view.throughS() < logOldestS) {
                 search.keptOnlyFrom(logOldestS);
-            } else if (view.newest().wholeFromS() > search.fromS()) {
-                search.keptOnlyFrom(Math.min(view.newest().wholeFromS(), logOldestS));
+            } else if (view.wholeFromS() > search.fromS()) {
+                search.keptOnlyFrom(Math.min(view.wholeFromS(), logOldestS));
             } else {
                 read(view.identities(search.buckets(), search.fromS(), search.untilS()), search);
             }
