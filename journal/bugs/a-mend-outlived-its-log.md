@@ -1,13 +1,18 @@
-# A mend outlived its log, and invoices waited (open)
+# A mend outlived its log, and invoices waited
 
-**Seen.** Once, in `ChaosTest.aNodeThatStuttersGivesWay` at 08596fea. It broke RECOVERY, and no total was wrong. Nodes kept saying that they could not restate `6s/10:08:18`, since "log 0 is kept only from 10:08:20". Invoices stayed unsettled, so the run's last reads never ended.
-The run keeps 15 s of log. It had patched `v1` with a level at 10:08:16 to 10:08:18, begun a guarded ramp at 10:08:20, and sent backfills throughout.
+**Seen.** In two full runs of CI on an idle machine: `ChaosTest.aNodeThatStuttersGivesWay` at 08596fea, and `workGoesOnWhileOneLinkIsCut` at 58545adb. Each broke RECOVERY, and no total was wrong.
+Nodes kept saying that they could not restate `6s/10:08:18`, since "log 0 is kept only from 10:08:20". Invoices waited without end. The runs keep 15 s of log, and begin with a patch that adds a level.
 
-**Cause.** Not proven. `LogForMending`, `GuardedLog`, `LevelPatch` and `Mender` are as in 0.6.
+**Cause.** In both records, a start from the seconds of that patch was backfilled one to three seconds after its window had sealed, just as the log was let go. Two faults then met, and both are in 0.6.
 
-- The likely one: a start from the seconds of that patch was backfilled just after the window had sealed. `LogForMending` keeps the log for a level's patch only until then, and learns of a later order only after the trim. That is the README's known issue of a start that is backfilled once the log is gone.
-- The first guess was the guard, since the log began exactly at its start, inside that large window. But the candidate owned none of that window, so its repair should make no order for it. Rounding the guard's hold down was written, and taken back.
+1. `LogForMending` stopped asking the ledger once the patch's windows had sealed. So the order that a later backfill brought held no log, and the search could lose its log half way.
+2. A search for a backfilled start may do without the log, but one for a start that came in time may not. `MissedChanges` told them apart by whether the order had failed before. So after *any* failed try, a backfill's order passed for the other kind, and could never end.
 
-**What would fix it.** The log cannot be kept for every backfill that may come. An order whose log is gone could read the archive, and otherwise say at once that it needs `restate --abandon`.
+The second needs no short log. A timeout during the search for a backfill that came a week later would do, and every later invoice of that bucket would wait for an operator.
 
-**Test.** None yet. The test that met it is unchanged, so it can fail again by chance.
+**Fix.** From cluster version 3, an order says whether a backfill brought it (`Order.byBackfill`). And a node goes on asking for orders until the retention has passed the patch, so a search that has begun keeps its log.
+A node still learns of an order up to a second late. The backfill's rows then stand, as they do once the log is gone.
+
+**Wrong guesses.** The guard, since the log began exactly at a guarded ramp's start: the second case had no such edge. Then the first fault alone: but a search whose log is gone at its *first* try ends well, so something had to remember the failure.
+
+**Test.** `UnsureLevelsTest.aSearchThatIsHeldUpKeepsTheLogThatItsBackfillFound` and `norDoesItIfItsSearchHasFailedOnce`, in the simulator. Each waited without end before the fix. The `chaos` cases are unchanged.

@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.ledger.Offer;
+import dev.switchyard.core.revision.Order;
+import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.revision.Target;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.check.Usage;
 import dev.switchyard.simulator.node.ApiCall;
+import dev.switchyard.simulator.node.LedgerReplica;
+import dev.switchyard.simulator.world.Machine;
 import dev.switchyard.simulator.world.World;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -20,6 +26,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /** A simulated cluster with no faults, and one tenant with one machine. Each call returns once it is answered. */
 final class LevelsRig {
@@ -100,9 +107,40 @@ final class LevelsRig {
     }
 
     void awaitMends() {
-        simulation.await(
-                "the mends",
-                () -> simulation.referee.ledger().reads().summary().toMend().isEmpty());
+        simulation.await("the mends", () -> mends().isEmpty());
+    }
+
+    private List<Order> mends() {
+        return simulation.referee.ledger().reads().summary().toMend();
+    }
+
+    /** Returns in the millisecond in which the ledger orders a mend for it. */
+    void backfillUntilOrdered(long timeS, int amount) {
+        assertThat(mends()).isEmpty();
+        simulation.client.send(List.of(event(timeS, amount)), true, (same, verdict) -> {});
+        assertThat(world.runUntil(() -> !mends().isEmpty(), 1, 60_000)).isTrue();
+    }
+
+    /** Records a failed try, as any passing fault would, before the cluster can finish that mend. */
+    void backfillAndFailItsMend(Window window, long timeS, int amount) {
+        Offer failure = new Offer(List.of(), List.of(), List.of(), List.of(new Revise.MendFailed(window)), null);
+        var question = new LedgerReplica.Question<>(failure, any -> false, reads -> true);
+        Machine machine = simulation.cluster.nodes.get(0).machine;
+        machine.every(
+                1,
+                () -> mends().stream().noneMatch(order -> order.state() == Order.State.OPEN),
+                () -> simulation.cluster.askLedger(machine, GroupId.LEDGER, question, done -> {}, () -> {}));
+        backfillUntilOrdered(timeS, amount);
+    }
+
+    void withoutWorkersOf(String version, Runnable meanwhile) {
+        simulation.cluster.nodes.forEach(node -> node.deadWorkers.add(version));
+        meanwhile.run();
+        simulation.cluster.nodes.forEach(node -> node.deadWorkers.remove(version));
+    }
+
+    void pass(long spanS) {
+        LongStream.rangeClosed(nowS(), nowS() + spanS).forEach(this::awaitTime);
     }
 
     void awaitTime(long timeS) {
@@ -114,15 +152,18 @@ final class LevelsRig {
     }
 
     Verdict send(long timeS, int amount) {
+        Usage event = event(timeS, amount);
+        return answer(to -> simulation.client.send(List.of(event), true, (same, verdict) -> to.accept(verdict)));
+    }
+
+    private Usage event(long timeS, int amount) {
         Usage event = new Usage(
                 new Usage.Identity("acme", "calls", "edge", "e" + ++sent),
                 EventFormat.nanos(timeS, 0),
                 BigDecimal.valueOf(amount));
         // By other ids the job ends the level, or lets it expire.
         int hash = event.identity().id().hashCode();
-        return hash % 4 == 0 || hash % 3 == 0
-                ? send(timeS, amount)
-                : answer(to -> simulation.client.send(List.of(event), true, (same, verdict) -> to.accept(verdict)));
+        return hash % 4 == 0 || hash % 3 == 0 ? event(timeS, amount) : event;
     }
 
     ApiCall dated(String path, Window span) {

@@ -182,6 +182,39 @@ class UnsureLevelsTest {
     }
 
     @Test
+    void norDoesItIfItsSearchHasFailedOnce() {
+        Window window = patchWithAStartInTime();
+        rig.pass(800);
+
+        rig.backfillAndFailItsMend(window, window.startS() + 18, 3);
+
+        rig.awaitMends();
+        assertThat(rig.call(usage(window))).matches(ApiCall.Reply::isOk);
+    }
+
+    @Test
+    void aSearchThatIsHeldUpKeepsTheLogThatItsBackfillFound() {
+        Window window = patchWithAStartInTime();
+        rig.pass(400);
+
+        rig.backfillUntilOrdered(window.startS() + 18, 3);
+        rig.withoutWorkersOf("v1", () -> rig.pass(400));
+
+        assertThat(billedNext()).isZero();
+    }
+
+    /** The build before the patch takes a stop in the window's last second. */
+    private Window patchWithAStartInTime() {
+        rig = new LevelsRig(List.of(20L), 10, 100, 1, Map.of(), Map.of());
+        Window window = rig.nextLarge();
+        rig.send(window.startS() + 19, 0);
+        rig.awaitTime(window.startS() + 5);
+        rig.done(new Command.Patch("v1", null, WITH_LEVELS, null));
+        rig.send(window.startS() + 17, 1);
+        return window;
+    }
+
+    @Test
     void aSealedSpanWaitsUntilTheLogIsSearchedForTheStop() {
         long startS = patchAfter(0);
 

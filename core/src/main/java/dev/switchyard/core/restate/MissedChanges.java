@@ -114,11 +114,12 @@ final class MissedChanges {
         return recounts;
     }
 
-    /** Then a start that came in time is still to be searched for. */
+    /** Then a start that came in time is still to be searched for. A backfill's own order may have failed for any passing fault. */
     private boolean hasFailedBefore(Cut cut) {
         return anyInTime
                 && cut.unfinished().toMend().stream()
                         .anyMatch(order -> order.state() == Order.State.OPEN
+                                && !order.byBackfill()
                                 && order.cells().meets(cells));
     }
 

@@ -11,6 +11,7 @@ import dev.switchyard.core.timeline.LedgerOrder;
 import dev.switchyard.core.timeline.LevelPatch;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.ArrayList;
@@ -97,7 +98,7 @@ public final class LateStarts {
         patches().stream()
                 .filter(patch -> patch.reaches(block.window()))
                 .flatMap(patch -> among(block.window(), block.rows(), patch, patch.atS(), 0).stream())
-                .forEach(this::order);
+                .forEach(start -> order(start, ledger.routing().get().clusterVersion() >= ClusterVersion.THIRD));
     }
 
     /** For a shard, which gives no orders. */
@@ -121,6 +122,10 @@ public final class LateStarts {
 
     /** One order for each of the largest windows in which the old build may have passed over a later event. */
     public void order(LateStart start) {
+        order(start, false);
+    }
+
+    private void order(LateStart start, boolean byBackfill) {
         LevelPatch patch = patchIn(start.epoch()).orElseThrow();
         List<Long> sizesS = settings.windowsS();
         long nowS = ledger.timeS().getAsLong();
@@ -132,7 +137,7 @@ public final class LateStarts {
         drafts.overtake(missed);
         for (Window large = largestAt(start.fromS()); large.startS() < untilS; large = largestAt(large.endS())) {
             Target target = Target.of(large);
-            revisions.add(Order.ofLateStarts(target, missed.intersection(target.cells(sizesS)), patch));
+            revisions.add(Order.ofLateStarts(target, missed.intersection(target.cells(sizesS)), patch, byBackfill));
         }
     }
 

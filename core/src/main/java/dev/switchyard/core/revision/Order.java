@@ -1,5 +1,6 @@
 package dev.switchyard.core.revision;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.switchyard.core.adjustment.Leeway;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.LevelPatch;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param recompute if set, the target is one recomputed window, and only its backfills are left to do
  * @param tornAfter if set, release 0.4 recorded a part of a restatement of these cells after this position
  * @param levelPatch if set, the target is one of the largest windows, which may lack the changes that followed a {@link LateStart}
+ * @param byBackfill that start was backfilled, so no log was kept for it. Set from cluster version 3 on.
  */
 public record Order(
         Target target,
@@ -28,9 +30,10 @@ public record Order(
         @Nullable Recompute recompute,
         @Nullable Long tornAfter,
         State state,
-        @Nullable LevelPatch levelPatch) {
+        @Nullable LevelPatch levelPatch,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byBackfill) {
     public Order(Target target, Cells cells, @Nullable Recompute recompute, @Nullable Long tornAfter, State state) {
-        this(target, cells, recompute, tornAfter, state, null);
+        this(target, cells, recompute, tornAfter, state, null, false);
     }
 
     public enum State {
@@ -59,20 +62,20 @@ public record Order(
         return recompute != null && recompute.epoch() == 0;
     }
 
-    static Order ofLateStarts(Target large, Cells cells, LevelPatch patch) {
-        return new Order(large, cells, null, null, State.AUTOMATIC, patch);
+    static Order ofLateStarts(Target large, Cells cells, LevelPatch patch, boolean byBackfill) {
+        return new Order(large, cells, null, null, State.AUTOMATIC, patch, byBackfill);
     }
 
     public Order with(Cells others) {
-        return new Order(target, others, recompute, tornAfter, state, levelPatch);
+        return new Order(target, others, recompute, tornAfter, state, levelPatch, byBackfill);
     }
 
     public Order of(Recompute other) {
-        return new Order(target, cells, other, tornAfter, state, levelPatch);
+        return new Order(target, cells, other, tornAfter, state, levelPatch, byBackfill);
     }
 
     public Order in(State next) {
-        return new Order(target, cells, recompute, tornAfter, next, levelPatch);
+        return new Order(target, cells, recompute, tornAfter, next, levelPatch, byBackfill);
     }
 
     /** Whether this cluster is to compute a recomputed window's backfills again, or what followed a late start. */

@@ -43,8 +43,12 @@ public final class LogForMending {
         this.nowMs = nowMs;
     }
 
-    /** The log after this time must stay. While that is not known, all of it must. */
-    public synchronized long neededAfterS(Timeline timeline, Settings settings) {
+    /**
+     * The log after this time must stay. While that is not known, all of it must.
+     *
+     * @param expiredS the retention alone keeps the log after this time
+     */
+    public synchronized long neededAfterS(Timeline timeline, Settings settings, long expiredS) {
         if (timeline.routing().newestNumber() > readEpoch) {
             read(timeline, settings);
         }
@@ -53,8 +57,11 @@ public final class LogForMending {
         }
         long neededAfterS =
                 guarded == null ? staleAfterS : Math.min(staleAfterS, guarded.afterS(sealedThroughS, timeline));
+        boolean mayGetOrders = false;
         for (LevelPatch patch : patches) {
             long missedUntilS = patch.missedUntilS(timeline.routing(), timeline.timeS());
+            // A backfill can bring a late start at any time, and its search uses the log while that is there.
+            mayGetOrders |= expiredS <= missedUntilS;
             if (sealedThroughS < settings.sealsAtS(Window.containing(settings.largestS(), missedUntilS))) {
                 neededAfterS = Math.min(
                         neededAfterS,
@@ -62,7 +69,7 @@ public final class LogForMending {
             }
         }
         boolean known = answeredEpoch >= orderedEpoch;
-        if ((!known || neededAfterS != Long.MAX_VALUE) && nowMs.getAsLong() >= askAtMs) {
+        if ((!known || mayGetOrders || neededAfterS != Long.MAX_VALUE) && nowMs.getAsLong() >= askAtMs) {
             askAtMs = Long.MAX_VALUE;
             var unused = ledger.get().thenAccept(this::answered).whenComplete((done, failure) -> rest());
         }

@@ -219,7 +219,8 @@ final class Leadership implements CommitLine.Subscriber {
                 Math.min(cursors.timeS(), known.timeS()),
                 node.link().retention().keptLogS(node.settings()));
         long archivedS = node.link().archivedThroughS(partition);
-        long neededS = Math.min(cursors.settledS(), node.sender().forMending().neededAfterS(known, node.settings()));
+        long neededS =
+                Math.min(cursors.settledS(), node.sender().forMending().neededAfterS(known, node.settings(), expiredS));
         if (node.link().disksAreAmple()) {
             neededS = Math.min(
                     neededS,

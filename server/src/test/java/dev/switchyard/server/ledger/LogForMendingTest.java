@@ -96,7 +96,7 @@ class LogForMendingTest {
 
     private long neededAfterS() {
         nowMs += 1_000;
-        return log.neededAfterS(timeline, SETTINGS);
+        return log.neededAfterS(timeline, SETTINGS, timeline.timeS());
     }
 
     private CompletableFuture<LedgerSummary> ask() {

@@ -133,7 +133,7 @@ public final class Node {
     long logKeptAfterS(long ledgerTimeS) {
         long expiredS = timeline.ticksBeforeS(
                 Math.min(ledgerTimeS, timeline.timeS()), config.retention().logS());
-        return Math.min(expiredS, gateway().forMending.neededAfterS(timeline, cluster.charter.settings()));
+        return Math.min(expiredS, gateway().forMending.neededAfterS(timeline, cluster.charter.settings(), expiredS));
     }
 
     /** Null if the version has no worker here just now. */
