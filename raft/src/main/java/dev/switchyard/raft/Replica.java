@@ -4,6 +4,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.ReplicaStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,12 @@ public interface Replica {
      * the snapshot is damaged too, it first takes a peer's, and keeps its log meanwhile.
      */
     void damaged(String why);
+
+    /**
+     * From now on, entries that a trim drops can still be {@linkplain #read read} for so long, and leave the disk with the first
+     * trim after that. A start, or a bookmark that is close behind the trim, may drop them sooner.
+     */
+    void keepTrimmedFor(Duration lag);
 
     @FunctionalInterface
     interface SnapshotWriter {

@@ -8,6 +8,7 @@ import dev.switchyard.raft.message.Wire;
 import dev.switchyard.transport.RpcException;
 import dev.switchyard.transport.RpcException.Kind;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -93,6 +94,11 @@ final class ReplicaHandle implements Replica {
     @Override
     public CompletableFuture<Void> bookmark(long index, Bytes state, Set<Long> wanted) {
         return replica.host().runInBackground(() -> replica.keeper().bookmark(index, state, wanted));
+    }
+
+    @Override
+    public void keepTrimmedFor(Duration lag) {
+        replica.keeper().purgeLag.set(lag);
     }
 
     @Override

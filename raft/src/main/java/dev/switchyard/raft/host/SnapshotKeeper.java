@@ -12,6 +12,7 @@ import dev.switchyard.raft.store.LogArchive;
 import dev.switchyard.raft.store.LogFile;
 import dev.switchyard.raft.store.SnapshotCopy;
 import dev.switchyard.raft.store.Snapshots;
+import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.RpcException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,6 +26,8 @@ import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 final class SnapshotKeeper {
 
     private final RatisReplica replica;
+
+    final PurgeLag purgeLag = new PurgeLag();
 
     SnapshotKeeper(RatisReplica replica) {
         this.replica = replica;
@@ -78,8 +81,11 @@ final class SnapshotKeeper {
             replica.whileRunning(engine, () -> {
                 snapshots.publish(draft, manifest, false);
                 if (!snapshots.isBeingCopied()) {
-                    engine.division().getRaftLog().purge(snapshots.last().index());
-                    engine.stored().archive().dropThrough(snapshots.last().index());
+                    long dueIndex = purgeLag.dueAfter(snapshots.last().index(), Loops.nowMs());
+                    if (dueIndex >= 0) {
+                        engine.division().getRaftLog().purge(dueIndex);
+                        engine.stored().archive().dropThrough(dueIndex);
+                    }
                     snapshots.deleteOlder();
                 }
             });
