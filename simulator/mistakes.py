@@ -453,7 +453,7 @@ MISTAKES = {
     ],
     "inbox: `stored` is answered before the commit": [
         ("InboxLeader", "draft.waiting.add(new Waiting(timely.places(), reply));",
-         "reply.accept(new Receipt(timely.places(), timeS + Floors.SLACK_S));"),
+         "reply.accept(new Receipt(timely.places(), timeS + Floors.SLACK_S, false));"),
     ],
     "inbox: a new leader's time is its own view of control's": [
         ("InboxState", "&& entry.timeS() >= timeS", ""),

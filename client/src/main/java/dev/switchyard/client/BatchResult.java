@@ -10,7 +10,7 @@ public interface BatchResult {
 
     Verdict verdict(int event);
 
-    /** The log time, in Unix seconds, at which an {@code ACCEPTED} event was accepted. */
+    /** The log time, in Unix seconds, at which an {@code ACCEPTED} event was accepted, or by which a {@code STORED} one counts. */
     long loggedAtS(int event);
 
     /**

@@ -41,6 +41,12 @@ public final class IngestProtocol {
     /** On the peer port only: the same for a {@link #BACKFILL}. */
     public static final int CLIENT_BACKFILL = 72;
 
+    /** On the peer port only: as {@link #SUBMIT}, for what an inbox delivers. */
+    public static final int DELIVER = 161;
+
+    /** On the peer port only: as {@link #RELAY}, for a {@link #DELIVER}. */
+    public static final int RELAY_DELIVERY = 162;
+
     /** How long a node holds a {@link #WATCH} while nothing changes. */
     public static final Duration WATCH_HOLD = Duration.ofSeconds(10);
 

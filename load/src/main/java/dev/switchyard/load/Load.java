@@ -87,6 +87,7 @@ public final class Load implements AutoCloseable {
                         endpoints,
                         population,
                         router,
+                        plan.acks == LoadPlan.Acks.STORED,
                         plan.choosing,
                         plan.isNear,
                         plan.connections(),

@@ -17,6 +17,7 @@ public final class LoadPlan {
     final Shape shape;
     final Map<String, BigDecimal> scales = new ConcurrentHashMap<>();
     Via via = Via.CLIENT;
+    Acks acks = Acks.JUDGED;
     boolean routed;
     Choosing choosing = Choosing.OFF;
     IntPredicate isNear = node -> true;
@@ -36,12 +37,24 @@ public final class LoadPlan {
         HTTP
     }
 
+    public enum Acks {
+        JUDGED,
+        STORED
+    }
+
     public LoadPlan(Shape shape) {
         this.shape = shape;
     }
 
     public LoadPlan via(Via newVia) {
         via = newVia;
+        return this;
+    }
+
+    /** Call it after {@link #via}. */
+    public LoadPlan acks(Acks wanted) {
+        Shape.require(wanted == Acks.JUDGED || via == Via.HTTP, "--acks stored needs --via http");
+        acks = wanted;
         return this;
     }
 

@@ -9,7 +9,9 @@ public enum Verdict {
     TOO_EARLY(4),
     INVALID(5),
     /** Too late for its window, and backfilled: it counts exactly once, in adjustments. */
-    ADJUSTED(6);
+    ADJUSTED(6),
+    /** On disk, and not judged yet. Its identity counts exactly once, by a copy that is logged no later than its {@code logged_by}. */
+    STORED(7);
 
     /** The code of a {@code TOO_LATE} event that may have counted: identities with such a time are forgotten. */
     public static final byte MAY_HAVE_COUNTED = 0x40 | 3;
@@ -28,7 +30,7 @@ public enum Verdict {
 
     /** Whether an event with this identity is on disk and will count exactly once. */
     public boolean isCounted() {
-        return this == ACCEPTED || this == DUPLICATE || this == ADJUSTED;
+        return this == ACCEPTED || this == DUPLICATE || this == ADJUSTED || this == STORED;
     }
 
     public static boolean isCode(byte code) {

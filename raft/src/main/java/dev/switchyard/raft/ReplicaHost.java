@@ -35,6 +35,9 @@ public interface ReplicaHost extends AutoCloseable {
      */
     void rejoin(GroupId group, List<String> nodes);
 
+    /** Deletes this node's replica of a group that has ended for good. It blocks. */
+    void discard(GroupId group);
+
     /** Tells a replica of this node where control places its group. It asks those nodes whenever it is in doubt. */
     void locate(GroupId group, List<String> nodes);
 

@@ -35,6 +35,9 @@ import dev.switchyard.server.control.Vitals;
 import dev.switchyard.server.http.HttpLimits;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.http.SenderLoops;
+import dev.switchyard.server.inbox.Deliveries;
+import dev.switchyard.server.inbox.InboxService;
+import dev.switchyard.server.inbox.StoringGateway;
 import dev.switchyard.server.ingest.ClientReach;
 import dev.switchyard.server.ingest.Forwarder;
 import dev.switchyard.server.ingest.Ingest;
@@ -98,6 +101,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -229,6 +233,9 @@ public final class Node implements AutoCloseable {
         control.onChange(ledgerService::timelineChanged);
         control.onChange(partitions::timelineChanged);
 
+        CompletableFuture<Deliveries.Line> toHomes = new CompletableFuture<>();
+        InboxService inboxes = keep(new InboxService(config.self().name(), settings, control, disk, toHomes::join));
+        control.onChange(inboxes::controlChanged);
         Path bootFolder =
                 BootFolder.open(config.charter().clusterId(), config.self().name(), config.data());
         RatisHost host = keep(new RatisHost(
@@ -241,11 +248,13 @@ public final class Node implements AutoCloseable {
                 rpc,
                 peerPort,
                 control::peerAddress,
-                (group, replica) -> group.isPartition()
-                        ? partitions.machine(group.value(), replica)
-                        : group.equals(GroupId.CONTROL)
-                                ? control.machine(replica)
-                                : ledgerService.machine(group, replica, control)));
+                (group, replica) -> group.isInbox()
+                        ? inboxes.machine(group, replica)
+                        : group.isPartition()
+                                ? partitions.machine(group.value(), replica)
+                                : group.equals(GroupId.CONTROL)
+                                        ? control.machine(replica)
+                                        : ledgerService.machine(group, replica, control)));
 
         StoredLogs storedLogs = new StoredLogs(partitions, host::replicas);
         keep(new LogSearch(settings, storedLogs, keep(new ArchiveSearch(settings, archive)), peerPort));
@@ -264,8 +273,10 @@ public final class Node implements AutoCloseable {
                 "switchyard_certificate_expiry_timestamp_seconds",
                 "When this node's TLS certificate ends; without TLS, at the end of time.",
                 () -> (tls == null ? Instant.MAX : tls.expires()).getEpochSecond());
-        Supplier<List<ReplicaStatus>> statuses =
-                () -> host.replicas().values().stream().map(Replica::status).toList();
+        Supplier<List<ReplicaStatus>> statuses = () -> host.replicas().values().stream()
+                .map(Replica::status)
+                .filter(status -> !status.group().isInbox())
+                .toList();
         PressureGauge pressure =
                 new PressureGauge(new CoreShortage(), partitions::runsHaveQueued, partitions::ownersLag, Loop::nowMs);
         Turnstile turnstile = new Turnstile(HttpLimits.defaults().bodyRoom(budget) / 2, pressure::pressure);
@@ -291,6 +302,7 @@ public final class Node implements AutoCloseable {
                 clientNetwork.loops(), ingest::admits, Ingest.MAX_REQUEST_BYTES, tls == null ? null : tls.server()));
         clientPort.requireVersion(control::knownVersion);
         ingest.serve(clientReach.counting(clientPort), peerPort);
+        toHomes.complete(ingest.serveDeliveries(peerPort, metrics.counting(partitions::deliver)));
         ingest.giveUpSoonWhen(host::isCutOff);
         watcher.every(250, new DeclaredDoubt(config, control, ledger, wall)::recordSoon);
         host.onLeaderChange(ingest::leaderChanged);
@@ -326,7 +338,7 @@ public final class Node implements AutoCloseable {
                 ledger,
                 reads,
                 cursors,
-                ingest.gateway(),
+                new StoringGateway(ingest.gateway(), inboxes),
                 turnstile,
                 ingest.refusals()::keepInvalid,
                 control,

@@ -32,6 +32,8 @@ final class VerdictCheck {
         }
     }
 
+    private static final long MOST_LOGGED_BY_AHEAD_S = 2;
+
     private final Run run;
     private final Findings findings;
     private final Map<Entry.Identity, List<Try>> byIdentity = new LinkedHashMap<>();
@@ -64,8 +66,9 @@ final class VerdictCheck {
                     .add(new Try(send.span(), attempt));
         }
         boolean refused = verdicts.contains(Verdict.TOO_LATE) || verdicts.contains(Verdict.TOO_EARLY);
-        Set<Integer> allowed =
-                verdicts.contains(Verdict.UNKNOWN) ? Set.of(0, 429, 503) : Set.of(0, refused ? 422 : 200);
+        Set<Integer> allowed = verdicts.contains(Verdict.UNKNOWN)
+                ? Set.of(0, 429, 503)
+                : Set.of(0, refused ? 422 : verdicts.contains(Verdict.STORED) ? 202 : 200);
         findings.require(
                 allowed.contains(send.httpStatus()),
                 VERDICTS,
@@ -85,11 +88,14 @@ final class VerdictCheck {
                 !isLate(time, loggedAtS) && !isEarly(time, loggedAtS) && loggedAtS >= run.asOf.before(span.beginUs());
             case TOO_LATE -> isLate(time, latestS);
             case TOO_EARLY -> isEarly(time, span.beginS() - Run.CLOCK_SLACK_S);
+            case STORED -> !isLate(time, loggedAtS) && loggedAtS >= run.asOf.before(span.beginUs());
             case INVALID, ADJUSTED -> false;
             case DUPLICATE, UNKNOWN -> true;
         };
         findings.require(possible, VERDICTS, "%s cannot be right during %s", attempt, span);
-        findings.require(loggedAtS <= latestS, Promise.LOG_TIME, "%s was logged after its reply at %s", attempt, span);
+        long aheadS = attempt.verdict() == Verdict.STORED ? MOST_LOGGED_BY_AHEAD_S : 0;
+        findings.require(
+                loggedAtS <= latestS + aheadS, Promise.LOG_TIME, "%s was logged after its reply at %s", attempt, span);
         if (attempt.verdict() == Verdict.ACCEPTED) {
             servingS.add(loggedAtS);
         }
@@ -110,8 +116,21 @@ final class VerdictCheck {
         Optional<Try> duplicate =
                 tries.stream().filter(each -> each.is(Verdict.DUPLICATE)).findFirst();
         findings.require(accepted.size() <= 1, VERDICTS, "an identity was accepted twice: %s", tries);
+        Optional<Try> stored = tries.stream()
+                .filter(each -> each.is(Verdict.STORED))
+                .min(Comparator.comparingLong(each -> each.attempt().loggedAtS()));
         if (!accepted.isEmpty()) {
+            findings.require(
+                    stored.isEmpty()
+                            || accepted.get(0).attempt().loggedAtS()
+                                    <= stored.get().attempt().loggedAtS(),
+                    VERDICTS,
+                    "an identity was accepted after its logged_by: %s",
+                    tries);
             return Optional.of(accepted(accepted.get(0), tries));
+        }
+        if (stored.isPresent()) {
+            return Optional.of(stored(stored.get(), tries));
         }
         if (doubt.isEmpty()) {
             findings.require(duplicate.isEmpty(), VERDICTS, "a duplicate of nothing: %s", tries);
@@ -153,6 +172,20 @@ final class VerdictCheck {
             findings.require(!forgot && !premature, VERDICTS, "these verdicts contradict each other: %s", tries);
         }
         return new Fate(first.attempt().event(), true, loggedAtS, loggedAtS);
+    }
+
+    /** Senders alter only events that were accepted, so all of these copies are the same. */
+    private Fate stored(Try soonest, List<Try> tries) {
+        findings.require(
+                tries.stream().noneMatch(other -> saysNeverCounted(other, soonest)),
+                VERDICTS,
+                "a stored event is said to have never counted: %s",
+                tries);
+        return new Fate(
+                soonest.attempt().event(),
+                true,
+                run.asOf.before(tries.get(0).span().beginUs()),
+                soonest.attempt().loggedAtS());
     }
 
     /** Without its flag, "too late" denies any acceptance with the same time, however long ago. */

@@ -65,6 +65,12 @@ public final class Clients implements AutoCloseable {
     private volatile boolean closed;
 
     public Clients(Endpoints endpoints, History history, long seed, int eventsPerS, Commands commands) {
+        this(endpoints, history, seed, eventsPerS, commands, false);
+    }
+
+    /** @param storedAcks whether the senders over HTTP ask for them */
+    public Clients(
+            Endpoints endpoints, History history, long seed, int eventsPerS, Commands commands, boolean storedAcks) {
         this.history = history;
         SplittableRandom random = new SplittableRandom(seed);
         Status status = new ClusterApi(endpoints).get("/v1/status", Status.class);
@@ -80,7 +86,7 @@ public final class Clients implements AutoCloseable {
                 .toList();
         int batch = (int) Math.max(1, eventsPerS * Sender.PERIOD_MS / 2000);
         startSender(new ClientWay(client, history), random.split(), batch);
-        startSender(new HttpWay(endpoints, "/v1/events", history), random.split(), batch);
+        startSender(new HttpWay(endpoints, "/v1/events", history).storedAcks(storedAcks), random.split(), batch);
         oldestPendingS.set(run.settings().nextBoundaryS(history.nowS()));
         for (int node = 0; node < nodes.size(); node++) {
             startReader(endpoints.urls().get(node), nodes.get(node), random.split());
@@ -96,7 +102,7 @@ public final class Clients implements AutoCloseable {
                 Restater.PERIOD_MS,
                 () -> restater.act(commands == Commands.ALL && !finishing && operator.definedMeters()));
         startGauges(new ClientWay(client, history), random.split(), batch);
-        startGauges(new HttpWay(endpoints, "/v1/events", history), random.split(), batch);
+        startGauges(new HttpWay(endpoints, "/v1/events", history).storedAcks(storedAcks), random.split(), batch);
         repeat(Math.min(run.settings().smallestS(), 10) * 500, () -> operate(commands));
     }
 

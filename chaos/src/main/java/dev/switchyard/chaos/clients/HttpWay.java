@@ -34,6 +34,7 @@ final class HttpWay implements Sender.Way {
     private final History history;
     private final HttpClient http;
     private int node;
+    private boolean storedAcks;
 
     HttpWay(Endpoints endpoints, String path, History history) {
         this.path = path;
@@ -46,6 +47,12 @@ final class HttpWay implements Sender.Way {
                 .build();
     }
 
+    /** Call it before any use. */
+    HttpWay storedAcks(boolean wanted) {
+        storedAcks = wanted;
+        return this;
+    }
+
     @Override
     public CompletableFuture<Send> send(List<Event> events) {
         node = (node + 1) % endpoints.urls().size();
@@ -53,7 +60,8 @@ final class HttpWay implements Sender.Way {
         URI url = endpoints.urls().get(node);
         byte[] body =
                 Json.encode(events.stream().map(HttpWay::cloudEvent).toList()).copy();
-        HttpRequest request = HttpRequest.newBuilder(url.resolve(path))
+        HttpRequest.Builder begun = HttpRequest.newBuilder(url.resolve(path));
+        HttpRequest request = (storedAcks ? begun.header("Prefer", "respond-async") : begun)
                 .timeout(TIMEOUT)
                 .header("Authorization", "Bearer " + endpoints.token())
                 .header("Content-Type", "application/cloudevents-batch+json")
@@ -99,7 +107,8 @@ final class HttpWay implements Sender.Way {
         for (Event event : events) {
             JsonNode result = reply.path("results").path(attempts.size());
             String word = result.path("reason").asText(result.path("status").asText("unknown"));
-            Instant loggedAt = Instant.parse(result.path("logged_at").asText(Instant.EPOCH.toString()));
+            Instant loggedAt = Instant.parse(result.path(result.has("logged_by") ? "logged_by" : "logged_at")
+                    .asText(Instant.EPOCH.toString()));
             attempts.add(new Attempt(
                     event,
                     Verdict.valueOf(word.toUpperCase(Locale.ROOT)),

@@ -17,6 +17,7 @@ import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.FirstJob;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.load.LoadPlan;
 import dev.switchyard.protocol.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -70,6 +71,12 @@ public final class ChaosCommand implements Subcommand {
             paramLabel = "none|ramps|all",
             description = "What the operator does; all also breaks jobs and patches them. Default: all.")
     private Clients.Commands commands = Clients.Commands.ALL;
+
+    @Option(
+            names = "--acks",
+            paramLabel = "stored|judged",
+            description = "What senders over HTTP ask for. Default: judged.")
+    private LoadPlan.Acks acks = LoadPlan.Acks.JUDGED;
 
     @Option(
             names = "--faults",
@@ -153,7 +160,8 @@ public final class ChaosCommand implements Subcommand {
 
     private Report observe(Path file) throws IOException, InterruptedException {
         try (History history = new History(file);
-                Clients clients = new Clients(cluster.endpoint(), history, seed, rate, commands)) {
+                Clients clients =
+                        new Clients(cluster.endpoint(), history, seed, rate, commands, acks == LoadPlan.Acks.STORED)) {
             Thread.sleep(duration.toMillis());
             finish(clients);
         }
@@ -185,7 +193,8 @@ public final class ChaosCommand implements Subcommand {
                                 .toList())) {
             own.up(spec);
             try (History history = new History(file);
-                    Clients clients = new Clients(own.nodes.endpoint(), history, seed, rate, commands)) {
+                    Clients clients = new Clients(
+                            own.nodes.endpoint(), history, seed, rate, commands, acks == LoadPlan.Acks.STORED)) {
                 Nemesis nemesis = new Nemesis(
                         new LocalMachines(own.nodes, releases), wires, own.nodes.endpoint(), history, clients, seed);
                 nemesis.run(Objects.requireNonNullElse(faults, List.of(Fault.values())), duration, out::note);

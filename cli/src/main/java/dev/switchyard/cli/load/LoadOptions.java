@@ -29,6 +29,12 @@ final class LoadOptions {
     @Option(names = "--via", paramLabel = "client|http", description = "The Java client, or JSON over HTTP.")
     private LoadPlan.@Nullable Via via;
 
+    @Option(
+            names = "--acks",
+            paramLabel = "stored|judged",
+            description = "Whether an ack may come once the request is stored. Default: judged.")
+    private LoadPlan.Acks acks = LoadPlan.Acks.JUDGED;
+
     @Option(names = "--routed", description = "Route HTTP requests by tenant. It needs the URL of every node.")
     private boolean routed;
 
@@ -175,6 +181,7 @@ final class LoadOptions {
                     "--late, --too-late, --early and --stray add up to more than 100");
             LoadPlan plan = more.apply(shape())
                     .via(via())
+                    .acks(acks)
                     .routed(routed)
                     .rate((double) rate())
                     .burst(burst())
@@ -224,6 +231,7 @@ final class LoadOptions {
         Map<String, Object> all = new LinkedHashMap<>();
         all.put("name", named().name);
         all.put("via", via().name().toLowerCase(Locale.ROOT));
+        all.put("acks", acks.name().toLowerCase(Locale.ROOT));
         all.put("rate", rate() == 0 ? "flat out" : rate());
         all.put("seed", seed());
         all.put("tenants", tenants());

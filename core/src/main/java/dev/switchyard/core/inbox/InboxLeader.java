@@ -159,7 +159,7 @@ public final class InboxLeader {
         if (done != null) {
             unappliedBytes -= done.bytes;
             done.waiting.forEach(each -> each.reply.accept(
-                    stored == null ? Receipt.nothing() : new Receipt(each.stored, stored.loggedByS())));
+                    stored == null ? Receipt.doubt() : new Receipt(each.stored, stored.loggedByS(), false)));
         }
     }
 

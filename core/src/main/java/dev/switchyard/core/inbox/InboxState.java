@@ -54,6 +54,11 @@ public final class InboxState {
         }
     }
 
+    /** For an inbox whose log begins with a snapshot. */
+    public static Bytes firstSnapshot() {
+        return new InboxEntry(0, false, 0, List.of()).encode();
+    }
+
     /** Forgets the events that every home has had. Null if the log can be trimmed no further than before. */
     public @Nullable TrimPoint takeTrimPoint(Floors floors) {
         long leastS = floors.leastS();

@@ -39,7 +39,7 @@ class InboxLeaderTest {
         rig.nowMs += 3000;
         rig.poll();
 
-        assertThat(rig.receipts).containsExactly(Receipt.nothing());
+        assertThat(rig.receipts).containsExactly(Receipt.doubt());
     }
 
     @Test
@@ -85,7 +85,7 @@ class InboxLeaderTest {
         rig.commit(new InboxEntry(NOW_S + 1, false, -1, List.of()).encode());
         rig.commit(straggler);
 
-        assertThat(rig.receipts).containsExactly(Receipt.nothing());
+        assertThat(rig.receipts).containsExactly(Receipt.doubt());
     }
 
     @Test
@@ -96,7 +96,7 @@ class InboxLeaderTest {
         rig.commit(new InboxEntry(NOW_S, true, -1, List.of()).encode());
         rig.commit(straggler);
 
-        assertThat(rig.receipts).containsExactly(Receipt.nothing());
+        assertThat(rig.receipts).containsExactly(Receipt.doubt());
     }
 
     @Test

@@ -15,6 +15,10 @@ public final class Batch {
     /** Whether an event with this identity was accepted before this one was sent. */
     public final boolean[] resent;
 
+    /** Whether it was only stored then. This copy is the same, and may be the one that its log takes. */
+    public final boolean[] resentStored;
+
+    /** For a stored event, its {@code logged_by}. */
     public final long[] loggedAtS;
     /** Whether some attempt to send the event got no verdict. */
     public final boolean[] inDoubt;
@@ -37,6 +41,7 @@ public final class Batch {
         timeMs = new long[capacity];
         units = new long[capacity];
         resent = new boolean[capacity];
+        resentStored = new boolean[capacity];
         loggedAtS = new long[capacity];
         inDoubt = new boolean[capacity];
         verdicts = new byte[capacity];
@@ -54,7 +59,10 @@ public final class Batch {
     /** Whether this very event is known to count. */
     public boolean counts(int event) {
         Verdict verdict = verdict(event);
-        return !resent[event] && (verdict == Verdict.ACCEPTED || (verdict == Verdict.DUPLICATE && inDoubt[event]));
+        return !resent[event]
+                && (verdict == Verdict.ACCEPTED
+                        || verdict == Verdict.STORED
+                        || (verdict == Verdict.DUPLICATE && inDoubt[event]));
     }
 
     /** The same events, with no verdicts. Any thread may ask while the batch is under way. */
@@ -64,6 +72,7 @@ public final class Batch {
         for (int event = 0; event < size; event++) {
             copy.copy(event, this, event);
             copy.resent[event] = resent[event];
+            copy.resentStored[event] = resentStored[event];
             copy.answer(event, Verdict.UNKNOWN, 0);
         }
         return copy;

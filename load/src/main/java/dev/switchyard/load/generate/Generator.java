@@ -59,7 +59,8 @@ public final class Generator {
     /** Replaces the events of a batch. Those that it held, if they were accepted, are where resends come from. */
     public void fill(Batch batch, int size, long nowMs) {
         for (int event = 0; event < size; event++) {
-            if (random.nextDouble() < shape.resentShare && batch.verdict(event) == Verdict.ACCEPTED) {
+            if (random.nextDouble() < shape.resentShare
+                    && (batch.verdict(event) == Verdict.ACCEPTED || isFirstStored(batch, event))) {
                 resend(batch, event, nowMs);
             } else {
                 create(batch, event);
@@ -72,6 +73,10 @@ public final class Generator {
         batch.size = size;
     }
 
+    private static boolean isFirstStored(Batch batch, int event) {
+        return batch.verdict(event) == Verdict.STORED && !batch.resent[event];
+    }
+
     /** Now and then readies an answered batch to be sent again as it is, and says so. */
     public boolean repeats(Batch batch) {
         if (shape.repeatedShare == 0 || batch.size == 0 || random.nextDouble() >= shape.repeatedShare) {
@@ -81,6 +86,7 @@ public final class Generator {
             return false;
         }
         for (int event = 0; event < batch.size; event++) {
+            batch.resentStored[event] |= isFirstStored(batch, event);
             batch.resent[event] |= batch.counts(event);
             batch.answer(event, Verdict.UNKNOWN, 0);
         }
@@ -104,6 +110,7 @@ public final class Generator {
         batch.idLow[event] = (random.nextLong() >>> 2) | Long.MIN_VALUE;
         batch.units[event] = 1 + (((random.nextLong() >>> 32) * (MAX_UNITS - 1)) >>> 32);
         batch.resent[event] = false;
+        batch.resentStored[event] = false;
     }
 
     private void resend(Batch batch, int event, long nowMs) {
@@ -114,7 +121,9 @@ public final class Generator {
         if (kept.loggedAtS[spare] > nowMs / 1000 - settings.latenessS() / 2) {
             batch.copy(event, kept, spare);
         }
-        batch.units[event]++;
+        // Of two copies that differ, a stored one need not win.
+        batch.resentStored[event] = batch.verdict(event) == Verdict.STORED;
+        batch.units[event] += batch.resentStored[event] ? 0 : 1;
         batch.resent[event] = true;
     }
 

@@ -28,6 +28,7 @@ final class HttpDialer {
 
     private final Endpoints endpoints;
     private final @Nullable SslContext tls;
+    private boolean storedAcks;
 
     HttpDialer(Endpoints endpoints) {
         this.endpoints = endpoints;
@@ -37,6 +38,11 @@ final class HttpDialer {
                 && endpoints.urls().stream().anyMatch(url -> url.getScheme().equalsIgnoreCase("https"))) {
             throw new IllegalArgumentException("a load over https needs the cluster's CA file");
         }
+    }
+
+    /** Call it before any use. */
+    void askForStoredAcks() {
+        storedAcks = true;
     }
 
     int nodes() {
@@ -49,6 +55,9 @@ final class HttpDialer {
                 .set(HttpHeaderNames.HOST, endpoints.urls().get(node).getAuthority())
                 .set(HttpHeaderNames.AUTHORIZATION, "Bearer " + endpoints.token())
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+        if (storedAcks) {
+            request.headers().set("prefer", "respond-async");
+        }
         return request;
     }
 

@@ -57,6 +57,7 @@ public final class HttpSender implements Sender {
             Endpoints endpoints,
             Population population,
             @Nullable TenantRouter router,
+            boolean storedAcks,
             Choosing choosing,
             IntPredicate isNear,
             int connectionCount,
@@ -72,6 +73,9 @@ public final class HttpSender implements Sender {
         writers = ThreadLocal.withInitial(() -> new CloudEventWriter(names));
         idle = new LinkedBlockingQueue<>(connectionCount);
         HttpDialer dialer = new HttpDialer(endpoints);
+        if (storedAcks) {
+            dialer.askForStoredAcks();
+        }
         network = new Network(threads);
         probes = new TimedGets(endpoints, PROBE_TIMEOUT);
         SilentNodes silence = new SilentNodes(

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Race {
     /** Of two copies' verdicts, the one that is earlier here says more of whether the event counts. */
-    private static final List<Verdict> TELLING = List.of(Verdict.ACCEPTED, Verdict.DUPLICATE, Verdict.UNKNOWN);
+    private static final List<Verdict> TELLING =
+            List.of(Verdict.ACCEPTED, Verdict.STORED, Verdict.DUPLICATE, Verdict.UNKNOWN);
 
     private final Batch batch;
     private final Runnable done;
@@ -60,7 +61,10 @@ final class Race {
             if (other == Verdict.ACCEPTED && batch.verdict(event) == Verdict.ACCEPTED) {
                 problems.accept("an event that was sent to two nodes was accepted by both");
             }
-            if (rank(other) < rank(batch.verdict(event))) {
+            boolean storedSooner = other == Verdict.STORED
+                    && batch.verdict(event) == other
+                    && second.loggedAtS[event] < batch.loggedAtS[event];
+            if (storedSooner || rank(other) < rank(batch.verdict(event))) {
                 batch.answer(event, other, second.loggedAtS[event]);
             }
             batch.inDoubt[event] |= second.inDoubt[event];

@@ -85,7 +85,7 @@ final class ResultReader {
         }
         try (JsonParser parser = Json.MAPPER.createParser(text, at, length - at)) {
             JsonNode result = parser.readValueAsTree();
-            JsonNode loggedAt = result.path("logged_at");
+            JsonNode loggedAt = result.path(result.has("logged_by") ? "logged_by" : "logged_at");
             return new Result(
                     Arrays.copyOfRange(
                             text, at, at + (int) parser.currentLocation().getByteOffset()),
@@ -99,6 +99,7 @@ final class ResultReader {
     private static Verdict verdict(String status, String reason) {
         return switch (status.equals("refused") ? reason : status) {
             case "accepted" -> Verdict.ACCEPTED;
+            case "stored" -> Verdict.STORED;
             case "duplicate" -> Verdict.DUPLICATE;
             case "unknown" -> Verdict.UNKNOWN;
             case "too_late" -> Verdict.TOO_LATE;

@@ -7,6 +7,9 @@ import java.util.UUID;
 
 /** Checks each verdict against the rules of admission, and works out when the event may have been logged. */
 final class VerdictAudit {
+    /** How far a {@code logged_by} may be ahead of log time. */
+    private static final long MOST_SLACK_S = 2;
+
     private final Rules rules;
     private final Violations violations;
     private final LoggedSpans logged = new LoggedSpans();
@@ -35,7 +38,11 @@ final class VerdictAudit {
         logged.reset(batch.size);
         for (int event = 0; event < batch.size; event++) {
             inDoubt += batch.inDoubt[event] ? 1 : 0;
-            if (batch.verdict(event) == Verdict.ACCEPTED) {
+            if (batch.verdict(event) == Verdict.STORED) {
+                checkStored(batch, event, earliestS, latestS);
+            } else if (batch.verdict(event) == Verdict.ACCEPTED && batch.resentStored[event]) {
+                duplicates++;
+            } else if (batch.verdict(event) == Verdict.ACCEPTED) {
                 checkAccepted(batch, event, earliestS);
             } else {
                 checkOther(batch, event, earliestS, Math.max(latestS, lastLoggedS + 1), elapsedS);
@@ -64,6 +71,20 @@ final class VerdictAudit {
         accepted++;
         lastLoggedS = Math.max(lastLoggedS, loggedS);
         logged.set(event, loggedS, loggedS);
+    }
+
+    /** It counts in every read whose {@code as_of} is past its {@code logged_by}, and may in earlier ones. */
+    private void checkStored(Batch batch, int event, long earliestS, long latestS) {
+        long byS = batch.loggedAtS[event];
+        if (byS > latestS + MOST_SLACK_S) {
+            wrong(batch, event, "was stored until " + Instant.ofEpochSecond(byS) + ", which is too far ahead");
+        }
+        if (batch.resent[event]) {
+            duplicates++;
+            return;
+        }
+        accepted++;
+        logged.set(event, Math.min(earliestS, byS), byS);
     }
 
     private void checkOther(Batch batch, int event, long earliestS, long latestS, long elapsedS) {

@@ -140,7 +140,7 @@ final class Engine implements AutoCloseable {
     /** Nothing waits for a partition's follower to apply, so it takes several entries for each wake-up. */
     private boolean appliesAtLeisure() {
         DivisionInfo info = division.getInfo();
-        return replica.group().isPartition()
+        return (replica.group().isPartition() || replica.group().isInbox())
                 && info.isFollower()
                 && info.getLifeCycleState() == LifeCycle.State.RUNNING;
     }

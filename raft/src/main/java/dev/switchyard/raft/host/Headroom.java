@@ -43,7 +43,7 @@ final class Headroom {
         boolean bulky = false;
         for (LogEntryProto entry : entries) {
             bytes += entry.getSerializedSize();
-            bulky |= group.isPartition() && entry.getSerializedSize() > BULKY_BYTES;
+            bulky |= (group.isPartition() || group.isInbox()) && entry.getSerializedSize() > BULKY_BYTES;
         }
         look();
         boolean fits = free - bytes >= floorBytes(bulky, needed || group.equals(GroupId.CONTROL));

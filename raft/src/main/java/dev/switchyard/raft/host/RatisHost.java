@@ -292,6 +292,34 @@ public final class RatisHost implements ReplicaHost {
     }
 
     @Override
+    public void discard(GroupId group) {
+        rejoiner.forget(group);
+        RatisReplica replica = replicas.get(group);
+        try {
+            if (replica != null) {
+                replica.close(true);
+            }
+            delete(group);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private synchronized void delete(GroupId group) throws IOException {
+        ReplicaFolder folder = folderOf(group);
+        if (Disk.exists(folder.path())) {
+            folder.deleteReplica();
+            Disk.discard(folder.path());
+        }
+        replicas.remove(group);
+        handles.remove(group);
+        Path memory = context.config().memory();
+        if (memory != null) {
+            Disk.delete(memory.resolve(group.toString()));
+        }
+    }
+
+    @Override
     public void locate(GroupId group, List<String> nodes) {
         RatisReplica replica = replicas.get(group);
         if (replica != null) {

@@ -37,6 +37,10 @@ final class Rejoiner {
                         Stream.concat(known.stream(), more.stream()).distinct().toList());
     }
 
+    void forget(GroupId group) {
+        wanted.remove(group);
+    }
+
     void tick() {
         if (ticks++ % TICKS_BETWEEN_ROUNDS != 0) {
             return;

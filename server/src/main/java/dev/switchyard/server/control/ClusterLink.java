@@ -9,6 +9,7 @@ import dev.switchyard.core.control.clock.ClockTrouble;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.control.leader.Status;
+import dev.switchyard.core.timeline.Hold;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
@@ -27,6 +28,11 @@ public interface ClusterLink {
     /** As much of it as the logs and the ledger may have, which is less only before and during a restore. */
     default Timeline fedTimeline() {
         return timeline();
+    }
+
+    /** Read it after the timeline that it is to hold. */
+    default Hold hold() {
+        return Hold.NONE;
     }
 
     /** Lets the ticks through, unless that has been done. */

@@ -158,6 +158,14 @@ final class ControlLeaderHost {
         return serve(reply -> reply.complete(Methods.pack(leader.successors(node, Loops.nowMs()))));
     }
 
+    CompletableFuture<Bytes> hearOfInboxes(Bytes body) {
+        Methods.OfInboxes told = Methods.unpack(body, Methods.OfInboxes.class);
+        return serve(reply -> {
+            leader.hearOfInboxes(told.node(), told.news());
+            reply.complete(Bytes.EMPTY);
+        });
+    }
+
     CompletableFuture<Bytes> revision() {
         return serve(reply -> reply.complete(Methods.pack(state.config().revision())));
     }
@@ -235,7 +243,7 @@ final class ControlLeaderHost {
     }
 
     private void answer(Held poll) {
-        Encoder out = writer.update(view(), poll.has())
+        Encoder out = writer.update(view(), poll.has(), poll.node())
                 .putJson(leader.clockNews(Loops.nowMs()))
                 .putJson(leader.takeErrands(poll.node()))
                 .putJson(leader.fullNodes(Loops.nowMs()))
@@ -362,7 +370,7 @@ final class ControlLeaderHost {
     }
 
     private View view() {
-        return new View(state.config(), state.roster(), state.timeline());
+        return new View(state.config(), state.roster(), state.timeline(), state.hold(), state.inboxes());
     }
 
     private boolean small() {

@@ -11,12 +11,15 @@ import dev.switchyard.core.control.Request;
 import dev.switchyard.core.control.TrailEntry;
 import dev.switchyard.core.control.balance.ReplicaInstruction;
 import dev.switchyard.core.control.clock.ClockTrouble;
+import dev.switchyard.core.control.cluster.InboxNews;
+import dev.switchyard.core.control.cluster.Inboxes;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.core.control.leader.Status;
+import dev.switchyard.core.timeline.Hold;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
@@ -29,6 +32,7 @@ import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicaHost;
 import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.server.NodeConfig;
+import dev.switchyard.server.inbox.InboxLink;
 import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.transport.Failures;
 import dev.switchyard.transport.GroupCaller;
@@ -61,7 +65,7 @@ import org.slf4j.LoggerFactory;
  * A node's part in control: its copy of what control has decided, the operator's calls, and its replica of the control
  * group if it has one. Make it before the replicas are opened, give them {@link #machine}, and then {@link #start} it.
  */
-public final class ControlPlane implements ClusterLink, ControlClient, AutoCloseable {
+public final class ControlPlane implements ClusterLink, InboxLink, ControlClient, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControlPlane.class);
     private static final Duration CALL_TIMEOUT = Duration.ofSeconds(15);
     private static final Duration BUILD_TIMEOUT = Duration.ofSeconds(75);
@@ -197,6 +201,8 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         pauses.scheduleWithFixedDelay(seenTime::look, 0, SeenRevision.LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
         disk.scheduleWithFixedDelay(
                 () -> steward.rejoin(moved.isAccepted()), 0, REJOIN_EVERY_MS, TimeUnit.MILLISECONDS);
+        disk.scheduleWithFixedDelay(
+                () -> steward.followInboxes(isInTouch()), 0, REJOIN_EVERY_MS, TimeUnit.MILLISECONDS);
         disk.scheduleWithFixedDelay(() -> jars.keepOnly(copy.get().config().allBuilds()), 1, 1, TimeUnit.HOURS);
         return copy.known().thenRunAsync(charter::pass, disk);
     }
@@ -210,6 +216,27 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
     public Timeline fedTimeline() {
         View view = copy.get();
         return Past.fed(view.timeline(), view.config().past());
+    }
+
+    @Override
+    public Hold hold() {
+        return copy.get().hold();
+    }
+
+    @Override
+    public Inboxes inboxes() {
+        return copy.get().inboxes();
+    }
+
+    @Override
+    public void tell(InboxNews news) {
+        if (timeline().routing().clusterVersion() >= ClusterVersion.THIRD) {
+            var unused = caller.call(
+                    GroupId.CONTROL,
+                    Methods.INBOXES,
+                    REVISION_TIMEOUT,
+                    Methods.pack(new Methods.OfInboxes(config.self().name(), news)));
+        }
     }
 
     @Override
@@ -495,6 +522,7 @@ public final class ControlPlane implements ClusterLink, ControlClient, AutoClose
         peers.register(Methods.COMPLAIN, body -> term().complain(body));
         peers.register(Methods.SUCCESSORS, body -> term().successors(body));
         peers.register(Methods.EXECUTE, body -> term().execute(body));
+        peers.register(Methods.INBOXES, body -> term().hearOfInboxes(body));
         peers.register(Methods.REVISION, body -> term().revision());
         peers.register(Methods.STATUS, body -> term().status());
         peers.register(Methods.PREVIEW, body -> term().preview(body));

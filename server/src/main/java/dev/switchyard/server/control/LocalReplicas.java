@@ -65,8 +65,10 @@ final class LocalReplicas {
     }
 
     Heartbeat heartbeat() {
-        List<ReplicaStatus> statuses =
-                replicas().values().stream().map(Replica::status).toList();
+        List<ReplicaStatus> statuses = replicas().values().stream()
+                .map(Replica::status)
+                .filter(status -> !status.group().isInbox())
+                .toList();
         List<WorkerReport> reports = host == null ? List.of() : workers.get();
         Vitals now = vitals.get();
         return new Heartbeat(
@@ -119,7 +121,9 @@ final class LocalReplicas {
         }
         Roster roster = copy.get().roster();
         ReplicaHost bound = Objects.requireNonNull(host);
-        replicas().keySet().forEach(group -> bound.locate(group, roster.placesOf(group)));
+        replicas().keySet().stream()
+                .filter(group -> !group.isInbox())
+                .forEach(group -> bound.locate(group, roster.placesOf(group)));
         if (isSeated(roster) || accepted) {
             // A move that was given up may have gone through, and only a leader could tell control so.
             Set<GroupId> askedFor = bound.takeAskedFor();
@@ -143,7 +147,7 @@ final class LocalReplicas {
             return true;
         }
         Long atSplit = births.processes().get(self);
-        boolean sameBoot = atSplit != null && atSplit >> Integer.SIZE == process >> Integer.SIZE;
+        boolean sameBoot = atSplit != null && isOfThisBoot(atSplit);
         List<GroupId> own =
                 view.roster().groupsOn(self).stream().filter(births::includes).toList();
         for (GroupId group : own) {
@@ -164,6 +168,19 @@ final class LocalReplicas {
             }
         }
         return replicas().keySet().containsAll(own);
+    }
+
+    private boolean isOfThisBoot(long otherProcess) {
+        return otherProcess >> Integer.SIZE == process >> Integer.SIZE;
+    }
+
+    /** An old copy may show an inbox that has since registered, or signed off. */
+    void followInboxes(boolean isInTouch) {
+        View view = copy.get();
+        if (isInTouch && view.inboxes().revision() > 0 && isSeated(view.roster())) {
+            new LocalInboxes(config.self().name(), Objects.requireNonNull(host), this::isOfThisBoot)
+                    .follow(view.inboxes());
+        }
     }
 
     /** A second process under a running node's name must not act for it. */

@@ -1,6 +1,7 @@
 package dev.switchyard.server.control;
 
 import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.control.cluster.InboxNews;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
@@ -36,10 +37,15 @@ final class Methods {
     /** To a founder: whether it has ever been in the cluster. */
     static final int FOUNDER = 39;
 
+    /** To the leader: what a node's inboxes release. */
+    static final int INBOXES = 160;
+
     static final int FORMAT = 1;
     static final int CHUNK_BYTES = 1024 * 1024;
 
     record Poll(View.Position has, Heartbeat beat) {}
+
+    record OfInboxes(String node, InboxNews news) {}
 
     record TrailQuery(long beforeRevision, int limit) {}
 

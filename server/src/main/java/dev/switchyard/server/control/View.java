@@ -1,10 +1,13 @@
 package dev.switchyard.server.control;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.switchyard.core.control.Config;
 import dev.switchyard.core.control.Past;
+import dev.switchyard.core.control.cluster.Inboxes;
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.control.cluster.RosterPatch;
 import dev.switchyard.core.timeline.Advance;
+import dev.switchyard.core.timeline.Hold;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -24,9 +27,18 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
+import org.jspecify.annotations.Nullable;
 
-/** All of control's output at one moment. Each part only grows newer, so it can be taken from any node. */
-record View(Config config, Roster roster, Timeline timeline) {
+/** All of control's output at one moment. Each part only grows newer, so it can be taken from any node.
+ *
+ * @param hold never older than the timeline
+ * @param inboxes in a node's copy, only its own. So only control's leader gives them.
+ */
+record View(Config config, Roster roster, Timeline timeline, Hold hold, Inboxes inboxes) {
+    View(Config config, Roster roster, Timeline timeline) {
+        this(config, roster, timeline, Hold.NONE, Inboxes.NONE);
+    }
+
     /** A copy that is further behind gets the whole timeline, which is smaller than its ticks one by one. */
     private static final long MAX_CATCH_UP_S = 1000;
 
@@ -36,7 +48,20 @@ record View(Config config, Roster roster, Timeline timeline) {
     private static final int WHOLE = 1;
     private static final int PATCH = 2;
 
-    record Position(long config, long roster, long timeS, long epoch) {
+    /** In the place of the config's mark, which then follows. Only a cluster that has had an inbox sends it. */
+    private static final int INBOXES_FIRST = 3;
+
+    record Position(
+            long config,
+            long roster,
+            long timeS,
+            long epoch,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long hold,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long inboxes) {
+        Position(long config, long roster, long timeS, long epoch) {
+            this(config, roster, timeS, epoch, 0, 0);
+        }
+
         static final Position NOTHING = new Position(-1, -1, 0, 0);
     }
 
@@ -45,7 +70,9 @@ record View(Config config, Roster roster, Timeline timeline) {
                 config.revision(),
                 roster.revision(),
                 timeline.timeS(),
-                timeline.routing().newestNumber());
+                timeline.routing().newestNumber(),
+                hold.revision(),
+                inboxes.revision());
     }
 
     boolean isAheadOf(Position other) {
@@ -53,12 +80,17 @@ record View(Config config, Roster roster, Timeline timeline) {
         return own.config > other.config
                 || own.roster > other.roster
                 || own.timeS > other.timeS
-                || own.epoch > other.epoch;
+                || own.epoch > other.epoch
+                || own.hold > other.hold;
     }
 
     /** With whatever is newer in what a {@link Writer} wrote. */
     View updated(Decoder in) {
-        Config newConfig = in.getBoolean() ? unzip(in.getBytes(), Config.class) : config;
+        int mark = in.getByte();
+        Hold newHold = mark == INBOXES_FIRST ? in.getJson(Hold.class) : hold;
+        Inboxes newInboxes = mark == INBOXES_FIRST && in.getBoolean() ? in.getJson(Inboxes.class) : inboxes;
+        Config newConfig =
+                (mark == INBOXES_FIRST ? in.getByte() : mark) == WHOLE ? unzip(in.getBytes(), Config.class) : config;
         Roster newRoster = switch (in.getByte()) {
             case ABSENT -> roster;
             case WHOLE -> unzip(in.getBytes(), Roster.class);
@@ -73,7 +105,9 @@ record View(Config config, Roster roster, Timeline timeline) {
         return new View(
                 newest,
                 newRoster.revision() > roster.revision() ? newRoster : roster,
-                Past.before(in.getBoolean() ? newTimeline.with(Advance.read(in)) : newTimeline, newest.past()));
+                Past.before(in.getBoolean() ? newTimeline.with(Advance.read(in)) : newTimeline, newest.past()),
+                hold.newest(newHold),
+                newInboxes.revision() > inboxes.revision() ? newInboxes : inboxes);
     }
 
     /** Writes updates. It packs each large part once, however many nodes need it. */
@@ -87,7 +121,19 @@ record View(Config config, Roster roster, Timeline timeline) {
         private final Map<Class<?>, Map.Entry<Object, Bytes>> packed = new ConcurrentHashMap<>();
 
         Encoder update(View view, Position has) {
+            return update(view, has, null);
+        }
+
+        /** @param node whose inboxes to give; null unless the view has them all */
+        Encoder update(View view, Position has, @Nullable String node) {
             Encoder out = new Encoder().putByte(Methods.FORMAT);
+            Inboxes own = node != null && view.inboxes.revision() > has.inboxes ? view.inboxes.on(node) : null;
+            if (own != null || view.hold.revision() > has.hold) {
+                out.putByte(INBOXES_FIRST).putJson(view.hold).putBoolean(own != null);
+                if (own != null) {
+                    out.putJson(own);
+                }
+            }
             boolean far = view.timeline.timeS() - has.timeS > MAX_CATCH_UP_S;
             putIf(view.config.revision() > has.config, view.config, out);
             putRoster(view.roster, has.roster, out);

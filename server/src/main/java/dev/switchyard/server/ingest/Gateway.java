@@ -22,6 +22,11 @@ public interface Gateway {
     /** The same, for events whose rests may be packed with these pieces. */
     CompletableFuture<BatchResult> submit(Bytes events, int count, @Nullable PieceTable pieces);
 
+    /** As {@link #submit}, but events may be answered {@code STORED}, before any home has judged them. */
+    default CompletableFuture<BatchResult> store(Bytes events, int count, PieceTable pieces) {
+        return submit(events, count, pieces);
+    }
+
     /** As {@link #submit}, but an event that is too late and has never counted becomes an adjustment. */
     CompletableFuture<BatchResult> backfill(Bytes events, int count);
 }

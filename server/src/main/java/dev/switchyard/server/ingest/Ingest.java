@@ -20,6 +20,7 @@ import dev.switchyard.routing.RpcCarrier;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.control.TokenCheck;
+import dev.switchyard.server.inbox.Deliveries;
 import dev.switchyard.server.ingest.refused.Refusals;
 import dev.switchyard.server.overload.ClientTurns;
 import dev.switchyard.server.overload.PressureGauge;
@@ -75,6 +76,8 @@ public final class Ingest implements AutoCloseable {
     private final EventRouter backfillToLeaders;
     private final EventRouter lateBillToLeaders;
     private final Refusals refusals;
+    private final Relay.Host relayHost;
+    private final Rpc peers;
 
     /**
      * @param routing the event loop that sends events on, best that of the sockets of {@code peers}
@@ -122,6 +125,8 @@ public final class Ingest implements AutoCloseable {
         route = new GridRoute(leaders, scout::leads, Loops::nowMs);
         IntFunction<Carrier> calling = method -> new RpcCarrier(peers, method).telling(gauge::heard);
         Relay.Host host = new Relay.Host(self, leaders, () -> new Grid(logs()), policy.maxBytes(), routing);
+        relayHost = host;
+        this.peers = peers;
         relay = new Relay(host, local, calling.apply(IngestProtocol.SUBMIT));
         backfillRelay = new Relay(host, localBackfill, calling.apply(IngestProtocol.BACKFILL));
         clientRelay = new Relay(host, fromClients, calling.apply(IngestProtocol.CLIENT_SUBMIT));
@@ -156,6 +161,20 @@ public final class Ingest implements AutoCloseable {
         refusals.serve(peerPort);
         look(); // Before any event, which would otherwise call every leader.
         loop.scheduleWithFixedDelay(this::look, LOOK_MS, LOOK_MS, TimeUnit.MILLISECONDS);
+    }
+
+    /** Starts taking what inboxes deliver to the logs here, and returns the way for this node's own inboxes. */
+    public Deliveries.Line serveDeliveries(RpcRegistry peerPort, PartitionIngress homes) {
+        Carrier toLeader = new RpcCarrier(peers, IngestProtocol.DELIVER);
+        Relay passing = new Relay(relayHost, homes, toLeader);
+        peerPort.register(IngestProtocol.DELIVER, submissions.reusingArrays(homes));
+        peerPort.register(IngestProtocol.RELAY_DELIVERY, submissions.reusingArrays(passing));
+        String self = relayHost.address();
+        return new Deliveries.Line(
+                route,
+                route.carrier(
+                        carrier(self, homes, toLeader),
+                        carrier(self, passing, new RpcCarrier(peers, IngestProtocol.RELAY_DELIVERY))));
     }
 
     /** See {@link EventRouter#giveUpSoonWhen}. */

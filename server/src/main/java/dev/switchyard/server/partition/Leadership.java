@@ -176,7 +176,8 @@ final class Leadership implements CommitLine.Subscriber {
         long nowMs = Loop.nowMs();
         leader.limitUnapplied(UNAPPLIED_BYTES / Math.max(1, node.leading().get()));
         // While it drains, no more runs can come, and all senders wait for its last entry.
-        long dueMs = leader.poll(node.timeline().get(), unanswered.isDraining() ? Cadence.of(0) : cadence(), nowMs);
+        long dueMs = leader.poll(
+                node.timeline().allowedFor(partition), unanswered.isDraining() ? Cadence.of(0) : cadence(), nowMs);
         if (dueMs < timerAtMs) {
             if (timer != null) {
                 timer.cancel(false);

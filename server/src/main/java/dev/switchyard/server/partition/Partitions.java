@@ -7,6 +7,7 @@ import dev.switchyard.core.block.PackedRun;
 import dev.switchyard.core.control.balance.FollowersOnly;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Heartbeat;
+import dev.switchyard.core.inbox.Delivery;
 import dev.switchyard.core.partition.Intake;
 import dev.switchyard.core.partition.ParkingRoom;
 import dev.switchyard.core.partition.PreparedRun;
@@ -208,12 +209,27 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
         // Live events do not wait for it, and are flagged as if they may have counted until it is known.
         var unused = inheritance.learn();
         shared.timeline.update(
-                shared.link.fedTimeline(), () -> machines.values().forEach(PartitionMachine::wake));
+                shared.link.fedTimeline(),
+                shared.link.hold(),
+                () -> machines.values().forEach(PartitionMachine::wake));
     }
 
     @Override
     public CompletableFuture<Verdicts> submit(int partition, Bytes events) {
         return submit(partition, events, Intake.LIVE);
+    }
+
+    /** For an encoded {@link Delivery}. Without room, the log takes it only once it is due, and only if it can write at all. */
+    public CompletableFuture<Verdicts> deliver(int partition, Bytes encoded) {
+        Delivery delivery = Delivery.decode(partition, encoded);
+        PartitionMachine machine = leading(partition);
+        if (machine == null || machine.followersLackRoom()) {
+            return CompletableFuture.completedFuture(
+                    Verdicts.of(machine == null ? Verdicts.Outcome.NOT_LEADER : Verdicts.Outcome.OVERLOADED));
+        }
+        return isFull(partition) && !delivery.due()
+                ? CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NO_ROOM))
+                : submit(partition, Delivery.datedIn(encoded), delivery.events(), delivery.intake());
     }
 
     /** For the events of an archive. */
@@ -248,12 +264,20 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
     }
 
     private CompletableFuture<Verdicts> submit(int partition, Bytes events, Intake intake) {
+        return submit(partition, events, events, intake);
+    }
+
+    /** @param bare the events without what their intake puts before them */
+    private CompletableFuture<Verdicts> submit(int partition, Bytes events, Bytes bare, Intake intake) {
         PartitionMachine machine = machines.get(partition);
         if (machine == null || !machine.isLeading()) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
         }
-        Intake possible =
-                machine.followersLackRoom() ? Intake.RESENDS_AT_TICK : isFull(partition) ? Intake.RESENDS_ONLY : intake;
+        Intake possible = intake.isFromInbox()
+                ? intake
+                : machine.followersLackRoom()
+                        ? Intake.RESENDS_AT_TICK
+                        : isFull(partition) ? Intake.RESENDS_ONLY : intake;
         if (possible.lacksRoom() && intake == Intake.ARCHIVED) {
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NO_ROOM));
         }
@@ -266,7 +290,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
         long askedMs = Loop.nowMs();
         gauge.asked(partition, bytes);
         CompletableFuture<Verdicts> reply = new CompletableFuture<>();
-        PreparedRun prepared = intake == Intake.ARCHIVED ? null : helpers.prepare(partition, events);
+        PreparedRun prepared = intake == Intake.ARCHIVED ? null : helpers.prepare(partition, bare);
         machine.submit(events, prepared, possible, verdicts -> {
             if (prepared != null) {
                 helpers.answered(prepared, verdicts.outcome());

@@ -1,5 +1,6 @@
 package dev.switchyard.server.partition;
 
+import dev.switchyard.core.timeline.Hold;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.server.runtime.Loop;
 import java.time.Clock;
@@ -19,6 +20,7 @@ final class TimelineFeed {
     private final Supplier<OptionalLong> latestRealTimeMs;
     private final Executor delivery;
     private volatile Timeline timeline = Timeline.EMPTY;
+    private volatile Hold hold = Hold.NONE;
 
     TimelineFeed(String node, Clock wall, Supplier<OptionalLong> latestRealTimeMs) {
         this.latestRealTimeMs = latestRealTimeMs;
@@ -31,17 +33,20 @@ final class TimelineFeed {
                 .orElse(Runnable::run);
     }
 
-    void update(Timeline newest, Runnable onTick) {
+    /** @param held no older than the timeline */
+    void update(Timeline newest, Hold held, Runnable onTick) {
         delivery.execute(() -> {
-            if (take(newest)) {
+            if (take(newest, held)) {
                 onTick.run();
             }
         });
     }
 
-    private synchronized boolean take(Timeline newest) {
+    private synchronized boolean take(Timeline newest, Hold held) {
+        boolean raised = held.revision() > hold.revision();
+        hold = hold.newest(held);
         if (newest.timeS() <= timeline.timeS()) {
-            return false;
+            return raised;
         }
         timeline = newest;
         return true;
@@ -49,6 +54,12 @@ final class TimelineFeed {
 
     Timeline get() {
         return timeline;
+    }
+
+    /** Without the ticks for which inboxes have yet to deliver to that log. */
+    Timeline allowedFor(int log) {
+        Timeline all = timeline; // First, so that the hold is no older.
+        return hold.allowed(all, log);
     }
 
     /** The monotonic time at which the wall clock was 0, which puts all nodes on one beat. */

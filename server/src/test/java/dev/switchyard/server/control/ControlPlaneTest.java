@@ -441,6 +441,11 @@ class ControlPlaneTest {
 
     private final class Host implements ReplicaHost {
         @Override
+        public void discard(GroupId group) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
         public void found(GroupId group, List<String> nodes, Seed seed) {
             throw new UnsupportedOperationException("no log splits here");
         }

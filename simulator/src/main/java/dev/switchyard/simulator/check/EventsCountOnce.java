@@ -48,6 +48,7 @@ final class EventsCountOnce {
             case TOO_EARLY -> isEarly(event, loggedAtS) && mayBeForgotten(known, loggedAtS);
             case INVALID -> event.identity().tenant().isEmpty();
             case UNKNOWN -> true;
+            case STORED -> false;
         };
         Violation.unless(holds, "%s at %d for %s, but the log has %s", verdict, loggedAtS, event, known);
     }

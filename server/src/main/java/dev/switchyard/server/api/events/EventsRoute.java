@@ -158,18 +158,19 @@ public final class EventsRoute {
 
     private CompletableFuture<Response> submit(Request request, Bytes body, Encoder run, AckClock clock) {
         boolean backfill = request.flag("backfill");
+        boolean stores = Preferences.respondAsync(request.headers());
         PieceTable table = backfill ? null : pieces.current();
         DecodedEvents events = EventBody.decode(request.headers(), body, run, table);
         VerdictWriter writer = new VerdictWriter(texts, events.count(), events.problems(), metrics, bodies.bytes());
         clock.lap(Phase.DECODE);
         if (events.invalid().isEmpty()) {
-            return judge(events, backfill, table)
+            return judge(events, stores, table)
                     .thenApplyAsync(judged -> reply(writer, judged, clock), request.network());
         }
         long heldBytes = Math.min(
                 events.invalid().size() * BYTES_PER_PROBLEM, bodies.bytes().capacity() / 2);
         bodies.takeOrRefuse(heldBytes);
-        return judge(events, backfill, table)
+        return judge(events, stores, table)
                 .thenCombineAsync(
                         invalid.keep(events.invalid(), 0),
                         (judged, kept) -> reply(writer, judged, clock),
@@ -184,12 +185,15 @@ public final class EventsRoute {
         return verdicts.withHeader(AckTiming.HEADER, timing.header());
     }
 
+    /** @param table null for a backfill */
     private CompletableFuture<? extends @Nullable BatchResult> judge(
-            DecodedEvents events, boolean backfill, @Nullable PieceTable table) {
+            DecodedEvents events, boolean stores, @Nullable PieceTable table) {
         return events.validCount() == 0
                 ? CompletableFuture.<@Nullable BatchResult>completedFuture(null)
-                : backfill
+                : table == null
                         ? gateway.backfill(events.run(), events.validCount())
-                        : gateway.submit(events.run(), events.validCount(), table);
+                        : stores
+                                ? gateway.store(events.run(), events.validCount(), table)
+                                : gateway.submit(events.run(), events.validCount(), table);
     }
 }

@@ -54,6 +54,8 @@ final class VerdictWriter {
         }
     }
 
+    private record Stored(String status, Instant loggedBy) {}
+
     /** @param repeated {@link #LONGEST_ROW} results, each with a comma after it */
     private record Accepted(long loggedAtS, Bytes repeated) {}
 
@@ -62,8 +64,8 @@ final class VerdictWriter {
         private final Bytes tooLate;
         private final Bytes mayHaveCounted;
         private final Bytes tooEarly;
-        /** By the parity of the second: the partitions of one batch are often a tick apart. Races are harmless. */
-        private final @Nullable Accepted[] accepted = new Accepted[2];
+        /** By the verdict and the parity of the second: the partitions of one batch are often a tick apart. Races are harmless. */
+        private final @Nullable Accepted[] accepted = new Accepted[4];
 
         Texts(Settings settings) {
             String late = "the time is over " + Durations.format(settings.latenessS()) + " behind log time";
@@ -74,11 +76,12 @@ final class VerdictWriter {
                     "too_early", "the time is over " + Durations.format(settings.maxFutureS()) + " ahead of log time");
         }
 
-        private void putAccepted(long loggedAtS, int events, Encoder out) {
-            int slot = (int) (loggedAtS & 1);
+        private void putAccepted(boolean stored, long loggedAtS, int events, Encoder out) {
+            int slot = (int) (loggedAtS & 1) + (stored ? 2 : 0);
             Accepted known = accepted[slot];
             if (known == null || known.loggedAtS() != loggedAtS) {
-                Bytes one = Json.encode(new Result("accepted", Instant.ofEpochSecond(loggedAtS), null, null));
+                Instant time = Instant.ofEpochSecond(loggedAtS);
+                Bytes one = Json.encode(stored ? new Stored("stored", time) : new Result("accepted", time, null, null));
                 known = new Accepted(loggedAtS, Bytes.utf8((new String(one.copy(), UTF_8) + ",").repeat(LONGEST_ROW)));
                 accepted[slot] = known;
             }
@@ -117,7 +120,10 @@ final class VerdictWriter {
         Bytes body = out.putByte(']').putByte('}').bytes();
         int heldBytes = out.array().length;
         room.takeAnyway(heldBytes);
-        return new Response(status(counts, judged), Response.JSON, body, Map.of(), null, () -> {
+        int status = status(counts, judged);
+        Map<String, String> headers =
+                status == 202 ? Map.of("Preference-Applied", Preferences.RESPOND_ASYNC) : Map.of();
+        return new Response(status, Response.JSON, body, headers, null, () -> {
             room.give(heldBytes);
             giveBack(out);
         });
@@ -127,9 +133,9 @@ final class VerdictWriter {
         for (int event = from; judged != null && event < until; ) {
             Verdict verdict = judged.verdict(event);
             int row = 1;
-            if (verdict == Verdict.ACCEPTED) {
+            if (verdict == Verdict.ACCEPTED || verdict == Verdict.STORED) {
                 row = acceptedTogether(judged, event, Math.min(until, event + LONGEST_ROW));
-                texts.putAccepted(judged.loggedAtS(event), row, out);
+                texts.putAccepted(verdict == Verdict.STORED, judged.loggedAtS(event), row, out);
             } else {
                 out.putRaw(notAccepted(judged, event)).putByte(',');
             }
@@ -140,8 +146,9 @@ final class VerdictWriter {
 
     private static int acceptedTogether(BatchResult judged, int first, int until) {
         long loggedAtS = judged.loggedAtS(first);
+        Verdict verdict = judged.verdict(first);
         int end = first + 1;
-        while (end < until && judged.verdict(end) == Verdict.ACCEPTED && judged.loggedAtS(end) == loggedAtS) {
+        while (end < until && judged.verdict(end) == verdict && judged.loggedAtS(end) == loggedAtS) {
             end++;
         }
         return end - first;
@@ -162,7 +169,7 @@ final class VerdictWriter {
 
     private Bytes notAccepted(BatchResult judged, int event) {
         return switch (judged.verdict(event)) {
-            case ACCEPTED -> throw new IllegalArgumentException("the event was accepted");
+            case ACCEPTED, STORED -> throw new IllegalArgumentException("the event was accepted");
             case DUPLICATE -> DUPLICATE;
             case ADJUSTED -> ADJUSTED;
             case TOO_LATE -> judged.mayHaveCounted(event) ? texts.mayHaveCounted : texts.tooLate;
@@ -187,7 +194,8 @@ final class VerdictWriter {
         }
         int counted =
                 counts[Verdict.ACCEPTED.code()] + counts[Verdict.DUPLICATE.code()] + counts[Verdict.ADJUSTED.code()];
-        return counted == count ? 200 : 422;
+        int stored = counts[Verdict.STORED.code()];
+        return counted + stored < count ? 422 : stored > 0 ? 202 : 200;
     }
 
     private static Bytes refused(String reason, @Nullable String detail) {

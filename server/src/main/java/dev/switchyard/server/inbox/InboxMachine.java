@@ -1,0 +1,209 @@
+package dev.switchyard.server.inbox;
+
+import dev.switchyard.core.Log;
+import dev.switchyard.core.control.cluster.InboxNews;
+import dev.switchyard.core.inbox.Delivery;
+import dev.switchyard.core.inbox.InboxHost;
+import dev.switchyard.core.inbox.InboxLeader;
+import dev.switchyard.core.inbox.InboxState;
+import dev.switchyard.core.inbox.Receipt;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Settings;
+import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.raft.Replica;
+import dev.switchyard.raft.ReplicatedMachine;
+import dev.switchyard.server.runtime.Loop;
+import dev.switchyard.server.runtime.ReplicaLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs an {@link InboxState} on a replica's log, and its {@link InboxLeader} while the replica leads. */
+final class InboxMachine implements ReplicatedMachine, InboxHost {
+    private static final Logger LOG = LoggerFactory.getLogger(InboxMachine.class);
+
+    static final String STATE_FILE = "inbox.state";
+
+    /** Each trim syncs a few files. */
+    private static final long TRIM_EVERY_MS = 5000;
+
+    final Replica replica;
+
+    private final int inbox;
+    private final InboxService node;
+    private final Loop loop;
+    private final Log log;
+    private final Deliveries deliveries;
+    private InboxState state = new InboxState();
+    private @Nullable InboxLeader leader;
+    private @Nullable ScheduledFuture<?> timer;
+    private long timerAtMs = Long.MAX_VALUE;
+    private long trimAtMs;
+    private volatile boolean open;
+
+    InboxMachine(int inbox, Replica replica, InboxService node) {
+        this.inbox = inbox;
+        this.replica = replica;
+        this.node = node;
+        loop = node.loop;
+        log = new ReplicaLog(replica, loop, () -> {});
+        deliveries = new Deliveries(node.line(), loop);
+    }
+
+    @Override
+    public void restore(@Nullable Path snapshot, long index) throws IOException {
+        InboxState restored = snapshot == null
+                ? new InboxState()
+                : new InboxState(
+                        new InboxState.TrimPoint(index, Bytes.of(Files.readAllBytes(snapshot.resolve(STATE_FILE)))));
+        loop.await(() -> {
+            follow();
+            state = restored;
+        });
+    }
+
+    @Override
+    public void apply(long index, Bytes entry) {
+        loop.awaitOnEitherThread(() -> {
+            state.apply(index, entry);
+            poll();
+        });
+    }
+
+    @Override
+    public void leading(boolean leading) {
+        loop.await(() -> {
+            follow();
+            if (leading) {
+                leader = state.lead(inbox, this, ThreadLocalRandom.current().nextLong(), Loop.nowMs());
+                poll();
+            }
+        });
+    }
+
+    private void follow() {
+        open = false;
+        leader = null;
+        state.follow();
+    }
+
+    @Override
+    public void close(boolean removed) {
+        node.closed(inbox, this);
+        leading(false);
+    }
+
+    /** Any thread may ask. */
+    boolean isOpen() {
+        return open;
+    }
+
+    /** From any thread. The run must be valid. */
+    CompletableFuture<Receipt> store(Bytes run) {
+        CompletableFuture<Receipt> receipt = new CompletableFuture<>();
+        loop.executeHereIfIdle(() -> {
+            if (leader == null) {
+                receipt.complete(Receipt.nothing());
+            } else {
+                leader.store(run, Loop.nowMs(), receipt::complete);
+                poll();
+            }
+        });
+        return receipt;
+    }
+
+    void poll() {
+        if (leader == null) {
+            return;
+        }
+        InboxLink link = node.link;
+        long nowMs = Loop.nowMs();
+        long dueMs = leader.poll(link.timeline(), link.hold(), link.inboxes(), nowMs);
+        open = leader.isOpen();
+        if (dueMs < timerAtMs) {
+            if (timer != null) {
+                timer.cancel(false);
+            }
+            timerAtMs = dueMs;
+            timer = loop.after(dueMs - nowMs, () -> {
+                timerAtMs = Long.MAX_VALUE;
+                poll();
+            });
+        }
+    }
+
+    /** Null unless it leads. */
+    InboxNews.@Nullable Release release() {
+        return leader == null ? null : leader.release();
+    }
+
+    void trimIfDue() {
+        InboxState.TrimPoint point = Loop.nowMs() < trimAtMs
+                ? null
+                : state.takeTrimPoint(node.link.hold().knownFloors());
+        if (point != null) {
+            trimAtMs = Loop.nowMs() + TRIM_EVERY_MS;
+            var unused = replica.trim(point.index(), snapshotOf(point.snapshot()));
+        }
+    }
+
+    static Replica.SnapshotWriter snapshotOf(Bytes state) {
+        return folder -> Files.write(folder.resolve(STATE_FILE), state.copy());
+    }
+
+    @Override
+    public void append(Bytes entry, Runnable onDoubt) {
+        log.append(entry, onDoubt);
+    }
+
+    @Override
+    public Settings settings() {
+        return node.settings;
+    }
+
+    @Override
+    public Limits limits() {
+        return node.limits(!replica.followersLackRoom());
+    }
+
+    @Override
+    public void deliver(Delivery delivery, Consumer<Verdicts> reply) {
+        deliveries.add(delivery, reply);
+    }
+
+    @Override
+    public void read(List<Long> indexes, Consumer<List<Bytes>> entries) {
+        var unused =
+                CompletableFuture.supplyAsync(() -> read(indexes), node.files).thenAcceptAsync(entries, loop);
+    }
+
+    private List<Bytes> read(List<Long> indexes) {
+        List<Bytes> found = new ArrayList<>();
+        try {
+            while (found.size() < indexes.size()) {
+                int before = found.size();
+                for (Replica.Entry entry : replica.read(indexes.get(before), Replica.GATHERED_BYTES)) {
+                    if (found.size() < indexes.size() && entry.index() == indexes.get(found.size())) {
+                        found.add(entry.bytes());
+                    }
+                }
+                if (found.size() == before) {
+                    return List.of();
+                }
+            }
+            return found;
+        } catch (IOException | RuntimeException e) {
+            LOG.warn("Cannot read inbox {} back, and will try again: {}", inbox, e.toString());
+            return List.of();
+        }
+    }
+}
