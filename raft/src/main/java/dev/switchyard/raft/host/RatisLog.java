@@ -10,6 +10,7 @@ import dev.switchyard.raft.store.LogWriter;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class RatisLog extends RaftLogBase {
     /** The collector copies every entry that is still held, while acks wait. So a busy log lets go of them this often. */
+    /** Stored copies must leave the disk within two minutes, also where few events come. */
+    private static final Duration LONGEST_INBOX_FILE = Duration.ofSeconds(30);
+
     private static final long RELEASE_EVERY_BYTES = 1 << 20;
 
     private final Engine engine;
@@ -79,6 +83,9 @@ final class RatisLog extends RaftLogBase {
         commitIndex = getSnapshotIndex();
         Position last = index.last();
         syncedIndex = last == null ? getSnapshotIndex() : last.index();
+        if (replica.group().isInbox()) {
+            writer.rollAfter(LONGEST_INBOX_FILE);
+        }
     }
 
     @Override

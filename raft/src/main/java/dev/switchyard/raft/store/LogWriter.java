@@ -4,6 +4,7 @@ import dev.switchyard.raft.Disk;
 import dev.switchyard.raft.message.Wire;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -40,6 +41,11 @@ public final class LogWriter implements AutoCloseable {
         thread = new Thread(this::run, name);
         thread.setDaemon(true);
         thread.start();
+    }
+
+    /** Begins a new file after so long, however small the last is, so that a trim can delete that. Call it before the first entry. */
+    public void rollAfter(Duration age) {
+        segments.rollAfter(age);
     }
 
     /** See {@link ZerosAhead}. Call it before the first entry. */

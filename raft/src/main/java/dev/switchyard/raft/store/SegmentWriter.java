@@ -9,6 +9,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -37,6 +38,8 @@ final class SegmentWriter implements AutoCloseable {
     private long next;
     private long term;
     private boolean unsynced;
+    private long begunNs;
+    private long longestNs = Long.MAX_VALUE;
     private ZerosAhead zeros = new ZerosAhead(() -> false);
 
     SegmentWriter(Path folder, long fullBytes) {
@@ -47,6 +50,11 @@ final class SegmentWriter implements AutoCloseable {
     /** Call it before the first entry. */
     void useZerosAheadWhile(BooleanSupplier allowed) {
         zeros = new ZerosAhead(allowed);
+    }
+
+    /** Call it before the first entry. */
+    void rollAfter(Duration age) {
+        longestNs = age.toNanos();
     }
 
     /** The entry is durable only after {@link #sync}. A file holds entries of one term. */
@@ -87,7 +95,7 @@ final class SegmentWriter implements AutoCloseable {
     }
 
     private boolean isFull() {
-        return length() >= fullBytes;
+        return length() >= fullBytes || (next > first && System.nanoTime() - begunNs > longestNs);
     }
 
     private long length() {
@@ -117,6 +125,7 @@ final class SegmentWriter implements AutoCloseable {
         first = index;
         next = index;
         bufferStart = 0;
+        begunNs = System.nanoTime();
         zeros.beginFile();
         buffer.clear().put(SegmentReader.header());
     }

@@ -349,7 +349,7 @@ public final class ControlLeader {
                         offsetMs,
                         clock.trouble(),
                         nowMs)
-                .status(askedMs, driver.waiting(), null);
+                .status(askedMs, driver.waiting(), null, inboxes.warnings());
     }
 
     private long tick() {

@@ -6,6 +6,8 @@ import dev.switchyard.core.control.cluster.InboxNews;
 import dev.switchyard.core.control.cluster.Inboxes.Seat;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.timeline.Floors;
+import dev.switchyard.protocol.Durations;
+import dev.switchyard.protocol.GroupId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,6 +27,11 @@ final class InboxKeeper {
 
     /** An inbox that has lost a replica is replaced, since the loss of a second would hold every log. */
     private static final long REPLACE_AFTER_MS = 10_000;
+
+    /** Longer than an election, and the first report after it. */
+    private static final long NOTABLE_HOLD_S = 10;
+
+    private static final int MOST_WARNINGS = 5;
 
     private final ControlState state;
     private final NodeReports census;
@@ -81,6 +88,23 @@ final class InboxKeeper {
         }
         Floors raised = logged.raisedTo(Objects.requireNonNull(floors()));
         return raised.equals(logged) ? Optional.empty() : Optional.of(raised);
+    }
+
+    /** The inboxes that hold every log. One that waits for a single log is that log's trouble. */
+    List<String> warnings() {
+        long heldS = state.hold().knownFloors().commonS();
+        return state.inboxes().seats().entrySet().stream()
+                .filter(each -> each.getValue().registeredS() > 0 && state.timeS() - heldS > NOTABLE_HOLD_S)
+                .filter(each ->
+                        released.getOrDefault(each.getKey(), Floors.all(0)).commonS() <= heldS)
+                .limit(MOST_WARNINGS)
+                .map(each ->
+                        "%s may have stored events that no log has yet, so every window has waited for it for %s. It needs two of %s."
+                                .formatted(
+                                        GroupId.inbox(each.getKey()),
+                                        Durations.format(state.timeS() - heldS),
+                                        String.join(", ", each.getValue().nodes())))
+                .toList();
     }
 
     /** What is called for since the last look. Nodes repeat their news, so a lost change needs no retry. */

@@ -45,6 +45,7 @@ import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -75,6 +76,11 @@ public record StatusReport(
      * @param waiting what holds the plan back
      */
     public Status status(long askedMs, @Nullable String waiting, @Nullable String degraded) {
+        return status(askedMs, waiting, degraded, List.of());
+    }
+
+    /** With warnings that only the leader has. */
+    Status status(long askedMs, @Nullable String waiting, @Nullable String degraded, List<String> more) {
         Map<GroupId, NodeReports.Lead> leaders = census.leaders(nowMs);
         ReplicaRoom room = new ReplicaRoom(roster, census, nowMs);
         List<Status.Group> groups = roster.placement().keySet().stream()
@@ -98,7 +104,7 @@ public record StatusReport(
                 replicasCaughtUp && nodes.stream().noneMatch(node -> returns.isReturning(node.name(), census, nowMs)),
                 degraded == null && ledger == null ? "the ledger does not answer, so lag is missing" : degraded,
                 clockTrouble != null && clockTrouble.stopped() ? clockTrouble.message() : null,
-                warnings(nodes, groups),
+                Stream.concat(more.stream(), warnings(nodes, groups).stream()).toList(),
                 charter.settings(),
                 config.retention(),
                 Words.time(Math.max(firstTickS(), latestOfNodes(Heartbeat.Remembered::sinceS))),

@@ -96,6 +96,23 @@ class InboxKeeperTest {
     }
 
     @Test
+    void statusNamesOnlyTheInboxThatHoldsEveryLog() {
+        open("n0");
+        open("n1");
+        assertThat(rig.status().warnings()).noneMatch(warning -> warning.startsWith("inbox-"));
+        rig.run(20);
+
+        release(0, Floors.all(rig.state.timeS()), false);
+
+        assertThat(rig.status().warnings())
+                .filteredOn(warning -> warning.startsWith("inbox-"))
+                .singleElement()
+                .asString()
+                .startsWith("inbox-1 ")
+                .endsWith("It needs two of n0, n1, n2.");
+    }
+
+    @Test
     void anInboxThatNeverRegistersIsGivenUpForGood() {
         want("n0");
         rig.run(12);
