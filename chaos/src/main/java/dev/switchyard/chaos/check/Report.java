@@ -34,7 +34,7 @@ public record Report(
 
     public String describe() {
         return """
-                Checked %,d events (%,d whose ack was lost), %,d backfilled ones, %,d restated rows, %,d final reads, %,d rows of defined meters, %,d reads of owners and %,d commands in %,d epochs.
+                Checked %,d events (%,d stored, or whose ack was lost), %,d backfilled ones, %,d restated rows, %,d final reads, %,d rows of defined meters, %,d reads of owners and %,d commands in %,d epochs.
                 The longest wait for an ack was %,d ms, and the latest window was %,d ms late.
                 %s
                 %s""".formatted(
