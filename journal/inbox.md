@@ -1,7 +1,7 @@
 # An ack that waits for one log: the inbox protocol
 
 **State.** The protocol is in `core` (`inbox`, `timeline.Floors`, `timeline.Hold`, `control.InboxRules`, `control.leader.InboxKeeper`), and the simulator runs it.
-Real nodes do not host it yet, so users see nothing, and nothing below is a measurement of speed.
+[inbox-on-nodes.md](inbox-on-nodes.md) has how real nodes host it. Nothing below is a measurement of speed.
 
 ## The problem
 

@@ -10,6 +10,8 @@ public enum Phase {
     /** For its turn on a node that is overloaded. */
     QUEUE(true),
     DECODE(true),
+    /** Until two replicas of an inbox have it on disk. Only a request for stored acks waits for it. */
+    STORE(true),
     /** For the round that takes it from the node. It includes attempts that found no leader. */
     GATEWAY(true),
     /** For a relay's round. */

@@ -19,6 +19,24 @@ class ChaosTest {
         assertBorne("one_way_pair_cut", "client_cut");
     }
 
+    @Test
+    void everyStoredEventCountsOnceThroughCrashesCutsAndBadDisks() {
+        JsonNode report = Cli.run(
+                        "chaos",
+                        "--json",
+                        "--acks=stored",
+                        "--nodes=3",
+                        "--rate=300",
+                        "--for=1s",
+                        "--faults=kill_all,kill_two,cut,empty_disk,full_disks")
+                .exits(0)
+                .json();
+
+        assertThat(report.get("broken")).isEmpty();
+        assertThat(report.get("faults")).hasSize(5);
+        assertThat(report.at("/checked/stored").asLong()).isPositive();
+    }
+
     private static void assertBorne(String... faults) {
         String named = "--faults=" + String.join(",", faults);
         JsonNode report = Cli.run("chaos", "--json", "--nodes=3", "--rate=300", "--for=1s", "--commands=ramps", named)

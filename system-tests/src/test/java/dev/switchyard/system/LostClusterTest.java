@@ -9,6 +9,16 @@ import org.junit.jupiter.api.Test;
 @Tag("long")
 class LostClusterTest {
     @Test
+    void noStoredAckIsLostWithTheInboxesSinceSendersGoBackFarEnough() {
+        JsonNode report = Cli.run("chaos", "--lose-cluster", "--acks=stored", "--json", "--rate=300")
+                .exits(0)
+                .json();
+
+        assertThat(report.get("wrong_invoices")).isEmpty();
+        assertThat(report.get("stored").asLong()).isPositive();
+    }
+
+    @Test
     void everyInvoiceIsExactAfterTwoClustersAreLostInARampAndRestoredFromTheirArchives() {
         JsonNode report = Cli.run("chaos", "--lose-cluster", "--json", "--rate=300")
                 .exits(0)

@@ -4,6 +4,7 @@ import dev.switchyard.chaos.history.Entry;
 import dev.switchyard.chaos.history.Entry.OwnersRead;
 import dev.switchyard.chaos.history.Entry.Read;
 import dev.switchyard.chaos.history.Entry.StatusRead;
+import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Window;
 import java.time.Instant;
 import java.util.HashMap;
@@ -37,6 +38,10 @@ public final class Checker {
                 fates.stream().filter(Fate::certain).count(),
                 fates.stream()
                         .filter(fate -> fate.certain() && fate.earliestS() < fate.latestS())
+                        .count(),
+                run.all(Entry.Send.class).stream()
+                        .flatMap(send -> send.attempts().stream())
+                        .filter(attempt -> attempt.verdict() == Verdict.STORED)
                         .count(),
                 fates.stream().filter(fate -> !fate.certain()).count(),
                 backfilled,

@@ -18,11 +18,13 @@ public record Report(
         List<String> faults) {
     /**
      * @param lostAcks events that count although no reply said {@code accepted}
+     * @param stored attempts that got a stored ack
      * @param undecided events of which no sender could learn whether they count
      */
     public record Checked(
             long events,
             long lostAcks,
+            long stored,
             long undecided,
             long backfilled,
             long restatedRows,
@@ -34,12 +36,13 @@ public record Report(
 
     public String describe() {
         return """
-                Checked %,d events (%,d stored, or whose ack was lost), %,d backfilled ones, %,d restated rows, %,d final reads, %,d rows of defined meters, %,d reads of owners and %,d commands in %,d epochs.
+                Checked %,d events (%,d never called accepted), %,d stored acks, %,d backfilled ones, %,d restated rows, %,d final reads, %,d rows of defined meters, %,d reads of owners and %,d commands in %,d epochs.
                 The longest wait for an ack was %,d ms, and the latest window was %,d ms late.
                 %s
                 %s""".formatted(
                         checked.events,
                         checked.lostAcks,
+                        checked.stored,
                         checked.backfilled,
                         checked.restatedRows,
                         checked.finalReads,

@@ -1,11 +1,19 @@
 package dev.switchyard.chaos.disaster;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.client.api.Endpoints;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Durations;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -17,6 +25,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A sender that keeps every event, and so knows what each invoice must be. One thread uses it at a time. */
 public final class Outbox {
@@ -24,10 +33,13 @@ public final class Outbox {
     private static final int BATCH = 2000;
     private static final String PATH = "/v1/events?backfill=true";
     private static final Duration PATIENCE = Duration.ofMinutes(1);
+    private static final HttpClient HTTP =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     private final Settings settings;
     private final Random random;
     private final List<Kept> events = new ArrayList<>();
+    private int stored;
 
     private static final class Kept {
         final int id;
@@ -81,26 +93,69 @@ public final class Outbox {
         return events.size();
     }
 
-    public void sendOne(ClusterApi api, String tenant, long timeS) {
-        events.add(new Kept(events.size(), tenant, timeS, 1));
-        sendLast(api, 1);
+    /** How many got a stored ack. */
+    public int stored() {
+        return stored;
     }
 
-    /** Most are on time, and some early, late or too late. It throws if the cluster stays silent. */
-    public void sendNew(ClusterApi api, int count) {
+    public void sendOne(ClusterApi api, String tenant, long timeS) {
+        events.add(new Kept(events.size(), tenant, timeS, 1));
+        backfill(api, events.subList(events.size() - 1, events.size()));
+    }
+
+    /**
+     * Most are on time, and some early, late or too late. It throws if the cluster stays silent.
+     *
+     * @param storing where to ask for stored acks first; null for none
+     */
+    public void sendNew(ClusterApi api, @Nullable Endpoints storing, int count) {
         long nowS = Instant.now().getEpochSecond();
         for (int i = 0; i < count; i++) {
             long offS =
                     random.nextInt(4) > 0 ? 0 : random.nextLong(-3 * settings.latenessS(), settings.maxFutureS() - 1);
             events.add(new Kept(events.size(), tenant(random.nextInt(TENANTS)), nowS + offS, 1 + random.nextInt(1000)));
         }
-        sendLast(api, count);
+        List<Kept> batch = events.subList(events.size() - count, events.size());
+        backfill(api, storing == null ? batch : store(storing, batch));
     }
 
-    private void sendLast(ClusterApi api, int count) {
-        List<Kept> batch = events.subList(events.size() - count, events.size());
+    /** Returns those that are not stored. A sender knows no log time of the others, only when it was answered. */
+    private List<Kept> store(Endpoints endpoints, List<Kept> batch) {
+        URI url = endpoints.urls().get(random.nextInt(endpoints.urls().size()));
+        HttpRequest request = HttpRequest.newBuilder(url.resolve("/v1/events"))
+                .timeout(PATIENCE)
+                .header("Authorization", "Bearer " + endpoints.token())
+                .header("Content-Type", "application/json")
+                .header("Prefer", "respond-async")
+                .POST(HttpRequest.BodyPublishers.ofByteArray(Json.encode(batch.stream()
+                                .map(event -> event.json(event.timeS))
+                                .toList())
+                        .copy()))
+                .build();
+        JsonNode results = HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray())
+                .thenApply(reply ->
+                        Json.decode(Bytes.of(reply.body()), JsonNode.class).path("results"))
+                .exceptionally(unanswered -> MissingNode.getInstance())
+                .join();
+        long answeredS = Instant.now().getEpochSecond();
+        List<Kept> others = new ArrayList<>();
+        for (int i = 0; i < batch.size(); i++) {
+            if (results.path(i).has("logged_by")) {
+                batch.get(i).loggedS = answeredS;
+                stored++;
+            } else {
+                others.add(batch.get(i));
+            }
+        }
+        return others;
+    }
+
+    private static void backfill(ClusterApi api, List<Kept> batch) {
+        if (batch.isEmpty()) {
+            return;
+        }
         JsonNode results = post(api, batch.stream().map(event -> event.json(event.timeS)));
-        for (int i = 0; i < count; i++) {
+        for (int i = 0; i < batch.size(); i++) {
             if (results.get(i).has("logged_at")) {
                 batch.get(i).loggedS =
                         Instant.parse(results.get(i).get("logged_at").asText()).getEpochSecond();

@@ -140,9 +140,10 @@ public final class ChaosCommand implements Subcommand {
     private int loseCluster() throws IOException, InterruptedException {
         if (cluster.isGiven() || faults != null || previous != null || earlier != null) {
             throw Failure.wrongCall(
-                    "--lose-cluster starts clusters of its own, and takes only --seed, --rate and --port");
+                    "--lose-cluster starts clusters of its own, and takes only --seed, --rate, --acks and --port");
         }
-        LostCluster.Result result = new LostCluster(seed, rate, firstPort(), out::note).run();
+        LostCluster.Result result =
+                new LostCluster(seed, rate, acks == LoadPlan.Acks.STORED, firstPort(), out::note).run();
         out.result(result, result.describe());
         return result.kept() ? 0 : Failure.REFUSED;
     }

@@ -10,6 +10,7 @@ import dev.switchyard.cli.local.LocalCluster;
 import dev.switchyard.cli.local.Poll;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.core.archive.LogArchiver;
 import dev.switchyard.core.control.cluster.FirstJob;
 import dev.switchyard.core.control.cluster.Retention;
@@ -55,6 +56,7 @@ final class LostCluster {
     private final Random random;
     private final long seed;
     private final int rate;
+    private final boolean storedAcks;
     private final int port;
     private final Consumer<String> notes;
     private final Outbox outbox;
@@ -66,22 +68,24 @@ final class LostCluster {
     private long resent;
     private long forgotten;
 
-    record Result(long events, long resent, long forgotten, List<String> wrongInvoices) {
+    record Result(long events, long stored, long resent, long forgotten, List<String> wrongInvoices) {
         boolean kept() {
             return forgotten == 0 && wrongInvoices.isEmpty();
         }
 
         String describe() {
-            return "%s, of which %,d were sent again. ".formatted(Text.count(events, "event"), resent)
+            return "%s, of which %,d got a stored ack and %,d were sent again. "
+                            .formatted(Text.count(events, "event"), stored, resent)
                     + (kept()
                             ? "Every invoice is exact."
                             : forgotten + " counted twice.\n" + String.join("\n", wrongInvoices));
         }
     }
 
-    LostCluster(long seed, int rate, int port, Consumer<String> notes) {
+    LostCluster(long seed, int rate, boolean storedAcks, int port, Consumer<String> notes) {
         this.seed = seed;
         this.rate = rate;
+        this.storedAcks = storedAcks;
         this.port = port;
         this.notes = notes;
         random = new Random(seed);
@@ -130,7 +134,8 @@ final class LostCluster {
         }
         AtomicBoolean lost = new AtomicBoolean();
         CompletableFuture<Void> sending = CompletableFuture.runAsync(
-                () -> sendUntil(lost, api.withPatience(Duration.ZERO)), task -> new Thread(task, "outbox").start());
+                () -> sendUntil(lost, nodes.endpoint(), api.withPatience(Duration.ZERO)),
+                task -> new Thread(task, "outbox").start());
         try {
             if (losses == 0) {
                 run(nodes, "deploy", "v2", "--set", "scale=2");
@@ -174,10 +179,10 @@ final class LostCluster {
         }
     }
 
-    private void sendUntil(AtomicBoolean lost, ClusterApi api) {
+    private void sendUntil(AtomicBoolean lost, Endpoints endpoints, ClusterApi api) {
         while (!lost.get()) {
             try {
-                outbox.sendNew(api, 1 + rate / BATCHES_A_SECOND);
+                outbox.sendNew(api, storedAcks ? endpoints : null, 1 + rate / BATCHES_A_SECOND);
             } catch (ApiException unanswered) {
                 // They have no verdict, and so are sent again after the restore.
             }
@@ -195,7 +200,7 @@ final class LostCluster {
 
     private Result check(ClusterApi api) {
         awaitSealed(api, Window.containing(settings(0).largestS(), outbox.span().endS() - 1));
-        return new Result(outbox.size(), resent, forgotten, outbox.wrongInvoices(api, this::price));
+        return new Result(outbox.size(), outbox.stored(), resent, forgotten, outbox.wrongInvoices(api, this::price));
     }
 
     private long price(String tenant, Window window) {

@@ -18,6 +18,7 @@ import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.Past;
 import dev.switchyard.core.partition.KeySeeds;
 import dev.switchyard.core.revision.Order;
+import dev.switchyard.core.timeline.Hold;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
@@ -200,7 +201,8 @@ final class ArchiveRestore {
         point.logsThatEndEarly()
                 .forEach(log -> out.note("WARNING: " + log
                         + " ends well before its cluster did. It was behind, or has lost its last objects."));
-        Instant through = Instant.ofEpochSecond(point.throughS());
+        Instant through = Instant.ofEpochSecond(
+                Hold.acknowledgedThroughS(point.throughS(), point.timeline().routing()));
         return out.result(
                 new Result(backup.start().clusterId(), through, backup.windows()),
                 text.formatted(

@@ -33,10 +33,10 @@ import org.jspecify.annotations.Nullable;
  * nobody reads again, sums them in Java, and makes an entry wait while it starts a new file.
  */
 final class RatisLog extends RaftLogBase {
-    /** The collector copies every entry that is still held, while acks wait. So a busy log lets go of them this often. */
     /** Stored copies must leave the disk within two minutes, also where few events come. */
     private static final Duration LONGEST_INBOX_FILE = Duration.ofSeconds(30);
 
+    /** The collector copies every entry that is still held, while acks wait. So a busy log lets go of them this often. */
     private static final long RELEASE_EVERY_BYTES = 1 << 20;
 
     private final Engine engine;

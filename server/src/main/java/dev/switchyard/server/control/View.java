@@ -29,7 +29,8 @@ import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
-/** All of control's output at one moment. Each part only grows newer, so it can be taken from any node.
+/**
+ * All of control's output at one moment. Each part only grows newer, so it can be taken from any node.
  *
  * @param hold never older than the timeline
  * @param inboxes in a node's copy, only its own. So only control's leader gives them.

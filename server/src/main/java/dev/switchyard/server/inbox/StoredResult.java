@@ -8,10 +8,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An inbox's receipt, with the homes' verdicts on the events that it did not store. */
-final class StoredResult implements BatchResult {
+public final class StoredResult implements BatchResult {
     private static final String IN_DOUBT = "the node could not confirm that it is stored; send it again";
 
     private final Receipt receipt;
+    private final long storeUs;
     private final int size;
     private final @Nullable BatchResult rest;
 
@@ -19,13 +20,24 @@ final class StoredResult implements BatchResult {
     private final int[] others;
 
     /** @param rest null if all are stored, or in doubt */
-    StoredResult(Receipt receipt, int size, @Nullable BatchResult rest) {
+    StoredResult(Receipt receipt, long storeUs, int size, @Nullable BatchResult rest) {
         this.receipt = receipt;
+        this.storeUs = storeUs;
         this.size = size;
         this.rest = rest;
         others = IntStream.range(0, rest == null ? 0 : size)
                 .filter(event -> !receipt.stored().get(event))
                 .toArray();
+    }
+
+    /** How long the receipt took. */
+    public long storeUs() {
+        return storeUs;
+    }
+
+    /** The homes' part, if they had any. */
+    public @Nullable BatchResult rest() {
+        return rest;
     }
 
     private boolean isStored(int event) {

@@ -29,17 +29,21 @@ public record StoringGateway(Gateway homes, InboxService inboxes) implements Gat
         }
         Bytes run = pieces.ended(events);
         Bytes copied = new Bytes(run.array(), run.offset(), events.length());
-        return inbox.store(run).thenCompose(receipt -> withTheRest(receipt, copied, count, pieces));
+        long beganNs = System.nanoTime();
+        return inbox.store(run)
+                .thenCompose(
+                        receipt -> withTheRest(receipt, (System.nanoTime() - beganNs) / 1000, copied, count, pieces));
     }
 
-    private CompletableFuture<BatchResult> withTheRest(Receipt receipt, Bytes events, int count, PieceTable pieces) {
+    private CompletableFuture<BatchResult> withTheRest(
+            Receipt receipt, long storeUs, Bytes events, int count, PieceTable pieces) {
         int rest = count - receipt.stored().cardinality();
         if (rest == 0 || receipt.inDoubt()) {
-            return CompletableFuture.completedFuture(new StoredResult(receipt, count, null));
+            return CompletableFuture.completedFuture(new StoredResult(receipt, storeUs, count, null));
         }
         return rest == count
                 ? submit(events, count, pieces)
                 : submit(Runs.only(events, place -> !receipt.stored().get(place)), rest, pieces)
-                        .thenApply(judged -> new StoredResult(receipt, count, judged));
+                        .thenApply(judged -> new StoredResult(receipt, storeUs, count, judged));
     }
 }

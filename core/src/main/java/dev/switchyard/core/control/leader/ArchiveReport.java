@@ -4,6 +4,8 @@ import dev.switchyard.core.control.Words;
 import dev.switchyard.core.control.cluster.Archived;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.ledger.reply.Sealing;
+import dev.switchyard.core.timeline.Hold;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import java.time.Instant;
@@ -48,6 +50,13 @@ final class ArchiveReport {
         return time(byGroup.stream()
                 .mapToLong(each -> each.map(Archived::throughS).orElse(0L))
                 .min());
+    }
+
+    /** For senders: the archive also has every event that got a stored ack before it. */
+    @Nullable
+    Instant acknowledgedThrough(Routing routing) {
+        Instant logged = through();
+        return logged == null ? null : Words.time(Hold.acknowledgedThroughS(logged.getEpochSecond(), routing));
     }
 
     @Nullable

@@ -111,7 +111,7 @@ public record StatusReport(
                 certainSinceS == 0 ? null : Words.time(certainSinceS),
                 identityWarnings().roomRunsOutAt(),
                 archive().since(),
-                archive().through(),
+                archive().acknowledgedThrough(timeline.routing()),
                 config.versions().stream()
                         .filter(version -> version.stage() != JobVersion.Stage.LOADING)
                         .map(this::version)

@@ -4,6 +4,7 @@ import dev.switchyard.choice.AckTiming;
 import dev.switchyard.choice.Phase;
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.routing.Journey;
+import dev.switchyard.server.inbox.StoredResult;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,10 @@ final class AckClock {
     }
 
     AckTiming stop(@Nullable BatchResult judged, UnaryOperator<String> nameOf) {
+        if (judged instanceof StoredResult stored) {
+            timing.add(Phase.STORE, stored.storeUs());
+            return stop(stored.rest(), nameOf);
+        }
         Journey journey = Journey.of(judged);
         if (journey != null) {
             journey.addTo(timing, nameOf);
