@@ -22,7 +22,7 @@ All on one machine that was shared with other work, so none of it measures speed
 | `backup --close` with three open inboxes | They signed off, and the file held every event |
 | `chaos --acks stored --commands ramps`, with seven kinds of fault | Every promise kept, with 25,716 stored attempts |
 | `chaos --acks stored --seed 2 --rate 600 --for 20s`, with every fault | No wrong total or verdict in 374,746 events. A task threw on a node whose disk was full. Its message was lost with the disk, but the node founded an inbox just after it had room again, and founding did not expect a full disk. It does now. |
-| The same again | No wrong total or verdict in 416,151 events. One window turned final 18 s late during `client_cut`, which breaks the promise of progress. No log was held: all 48 tenants were accepted at the current log time meanwhile. The cause is not known. |
+| The same again | No wrong total or verdict in 416,151 events. One window turned final 18 s late during `client_cut`, which breaks the promise of progress. No log was held: all 48 tenants were accepted at the current log time meanwhile. The record shows the cause: `chaos` had deployed a job that turned slow on purpose 12 s into that fault. |
 | The same once more, after `chaos` had stopped [blaming faults for its own slow job](bugs/chaos-blamed-a-cut-for-a-slow-job.md) | Every promise kept, in 337,798 events |
 | `chaos --acks stored --seed 3 --nodes 3 --upgrade-from` 0.6, with every fault | Every promise kept. Only the seconds after `upgrade finalize` can have stored acks: 5,782 events. |
 | `chaos --acks stored --lose-cluster` | Every invoice exact, with 2,872 stored acks |
