@@ -67,10 +67,12 @@ public record Partitioner(int partitions, int logs, int spread, int stride, Widt
      * @param id as {@link EventFormat} spells it, without its length
      */
     public int log(int bucket, byte[] id, int offset, int length) {
-        int width = widths.of(bucket);
-        return width == 1 && (spread == 1 || stride % logs == 0)
-                ? log(bucket, 0)
-                : logAtWidth(bucket, idHash(id, offset, length), width);
+        return needsId(bucket) ? logAtWidth(bucket, idHash(id, offset, length), widths.of(bucket)) : log(bucket, 0);
+    }
+
+    /** Whether the bucket's events may lie in several logs. */
+    public boolean needsId(int bucket) {
+        return widths.of(bucket) != 1 || (spread != 1 && stride % logs != 0);
     }
 
     /** The log of the partition that lies so far from the bucket's first. */

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers {@link Piece}s from 1, for one gateway or one log. A number never changes its meaning. Any thread may call it. */
-public final class PieceTable {
+public final class PieceTable implements PieceDefinitions {
     /** In the place of a number, if there is no room for the piece. */
     public static final int NONE = 0;
 
@@ -70,6 +70,12 @@ public final class PieceTable {
         return definitions.bytes();
     }
 
+    @Override
+    public long tableId() {
+        return id;
+    }
+
+    @Override
     public synchronized Bytes definition(int number) {
         return new Decoder(new Bytes(definitions.array(), ends[number - 1], ends[number] - ends[number - 1]))
                 .getBytes();
@@ -83,7 +89,11 @@ public final class PieceTable {
 
     /** A copy of a run, with its ending. */
     public Bytes ended(Bytes events) {
-        return new Encoder().putRaw(events).putRaw(ending(events)).bytes();
+        Bytes ending = ending(events);
+        return new Encoder(events.length() + ending.length())
+                .putRaw(events)
+                .putRaw(ending)
+                .bytes();
     }
 
     private synchronized @Nullable BitSet allIfFewerBytesThan(int bytes) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * for each piece  its varint number, in rising order, and its definition as bytes
  * </pre>
  */
-public final class RunPieces {
+public final class RunPieces implements PieceDefinitions {
     private final long tableId;
     private final Bytes listed;
     private int[] numbers = {};
@@ -25,10 +25,12 @@ public final class RunPieces {
         this.listed = listed;
     }
 
+    @Override
     public long tableId() {
         return tableId;
     }
 
+    @Override
     public Bytes definition(int number) {
         Decoder in = new Decoder(listed);
         int place = placeOf(number);

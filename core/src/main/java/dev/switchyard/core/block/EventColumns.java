@@ -78,19 +78,53 @@ final class EventColumns {
 
     /** Appends so many events of another block, from this one on. */
     void add(EventColumns other, int from, int events, Renumbering.OfBlock numbers) {
+        int first = count;
+        int firstPiece = rests.pieceCount();
+        copy(other, from, events);
+        numbers.series().translate(series, first, events);
+        numbers.sources().translate(sources, first, events);
+        numbers.pieces().translate(rests.pieces, firstPiece, rests.pieceCount() - firstPiece);
+    }
+
+    /** The caller must give their names and pieces this block's numbers. */
+    private void copy(EventColumns other, int from, int events) {
         roomFor(events);
-        numbers.series().translate(other.series, from, series, count, events);
-        numbers.sources().translate(other.sources, from, sources, count, events);
+        System.arraycopy(other.series, from, series, count, events);
+        System.arraycopy(other.sources, from, sources, count, events);
         System.arraycopy(other.timesNanos, from, timesNanos, count, events);
         System.arraycopy(other.scales, from, scales, count, events);
         System.arraycopy(other.digits, from, digits, count, events);
-        for (int i = 0; i < events && other.wideAmounts.size() > 0; i++) {
-            if (scales[count + i] == EventFormat.WIDE) {
-                digits[count + i] = placeWide(other.amount(from + i));
+        ids.add(other.ids, from, events);
+        rests.add(other.rests, from, events);
+        endCopy(other, events);
+    }
+
+    /** The same for so many events whose places are in {@code chosen}, in rising order, from {@code from} on. */
+    void copy(EventColumns other, int[] chosen, int from, int events) {
+        if (chosen[from + events - 1] - chosen[from] == events - 1) {
+            copy(other, chosen[from], events);
+            return;
+        }
+        roomFor(events);
+        for (int i = 0, first = count; i < events; i++) {
+            int event = chosen[from + i];
+            series[first + i] = other.series[event];
+            sources[first + i] = other.sources[event];
+            timesNanos[first + i] = other.timesNanos[event];
+            scales[first + i] = other.scales[event];
+            digits[first + i] = other.digits[event];
+        }
+        ids.add(other.ids, chosen, from, events);
+        rests.add(other.rests, chosen, from, events);
+        endCopy(other, events);
+    }
+
+    private void endCopy(EventColumns other, int events) {
+        for (int i = count; i < count + events && other.wideAmounts.size() > 0; i++) {
+            if (isWide(i)) {
+                digits[i] = placeWide(readAmount(scales[i], digits[i], other.wideAmounts.bytes(), new Amount()));
             }
         }
-        ids.add(other.ids, from, events);
-        rests.add(other.rests, from, events, numbers.pieces());
         count += events;
     }
 
@@ -98,6 +132,10 @@ final class EventColumns {
         int place = wideAmounts.size();
         amount.write(wideAmounts);
         return place;
+    }
+
+    boolean isWide(int event) {
+        return scales[event] == EventFormat.WIDE;
     }
 
     Amount amount(int event) {

@@ -30,7 +30,7 @@ final class IdColumn {
     private int formBytes;
     private final Map<IdForm, Integer> numbersByForm = new HashMap<>();
 
-    /** By a few bits of a form's hash, the number that it may have. */
+    /** By a few bits of a hint, the number that a form may have. */
     private final int[] recent = new int[RECENT];
 
     void clear() {
@@ -83,29 +83,39 @@ final class IdColumn {
     }
 
     private void end(IdForm form, int at) {
-        numbers[count] = numberOf(form);
+        numbers[count] = numberOf(form, form.hashCode());
         packed.starts[++count] = at + form.packedBytes;
     }
 
     void add(IdColumn other, int from, int events) {
         for (int i = 0; i < events; i++) {
-            numbers[count + i] = numberOf(other.form(from + i));
+            numbers[count + i] = numberOf(other.form(from + i), other.numbers[from + i]);
         }
         packed.copy(count, other.packed, from, events);
         count += events;
     }
 
-    @SuppressWarnings("ReferenceEquality") // An equal form only takes longer.
-    private int numberOf(IdForm form) {
-        int guess = recent[form.hashCode() & (RECENT - 1)];
-        return guess < formCount && forms[guess] == form ? guess : find(form);
+    void add(IdColumn other, int[] chosen, int from, int events) {
+        for (int i = 0; i < events; i++) {
+            int event = chosen[from + i];
+            numbers[count + i] = numberOf(other.form(event), other.numbers[event]);
+        }
+        packed.copy(count, other.packed, chosen, from, events);
+        count += events;
     }
 
-    private int find(IdForm form) {
+    /** @param hint mostly the same for one form, and another for another */
+    @SuppressWarnings("ReferenceEquality") // An equal form only takes longer.
+    private int numberOf(IdForm form, int hint) {
+        int guess = recent[hint & (RECENT - 1)];
+        return guess < formCount && forms[guess] == form ? guess : find(form, hint);
+    }
+
+    private int find(IdForm form, int hint) {
         @Nullable Integer known = numbersByForm.putIfAbsent(form, formCount);
         int number = known == null ? define(form) : known;
         forms[number] = form;
-        recent[form.hashCode() & (RECENT - 1)] = number;
+        recent[hint & (RECENT - 1)] = number;
         return number;
     }
 

@@ -4,7 +4,6 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Partitioner;
-import dev.switchyard.protocol.Words;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
@@ -59,12 +58,6 @@ public final class Names {
         }
     }
 
-    /** Defines one name. */
-    void add(byte[] name, int offset, int length) {
-        Words.copy(name, offset, room(length + Words.COPY_SLACK), starts[size], length);
-        keep(length);
-    }
-
     /** The array, with room for so many bytes after the last name. */
     byte[] room(int bytes) {
         if (text.length - starts[size] < bytes) {
@@ -91,10 +84,6 @@ public final class Names {
         noted[2 * row + 1] = offset + length;
     }
 
-    int[] noted() {
-        return noted;
-    }
-
     /** Takes the noted names of so many rows where they are, until it is cleared. */
     void leanOn(byte[] array, int count) {
         rows = array;
@@ -106,10 +95,6 @@ public final class Names {
         size = 0;
         hashed = 0;
         bucketed = 0;
-    }
-
-    Bytes all() {
-        return new Bytes(text, 0, starts[size]);
     }
 
     Bytes get(int number) {

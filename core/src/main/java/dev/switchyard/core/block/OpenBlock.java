@@ -1,6 +1,5 @@
 package dev.switchyard.core.block;
 
-import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventWriter;
@@ -67,17 +66,5 @@ final class OpenBlock {
             bytes += piece == RestColumn.WHOLE ? 0 : names.pieces().definitions.length(piece - 1);
         }
         return bytes;
-    }
-
-    /** @param columnBytes receives the block's columns */
-    EventBlock toBlock(Encoder columnBytes) {
-        int[] noted = columns.rests.pieces;
-        for (int i = 0; i < columns.rests.pieceCount(); i++) {
-            noted[i] = pieceNumber(noted[i]);
-        }
-        hasPieceKeys = false;
-        columns.write(columnBytes, false);
-        Bytes pieces = names.pieces().definitions.all();
-        return EventBlock.of(true, names.series().all(), names.sources().all(), pieces, columnBytes.bytes());
     }
 }

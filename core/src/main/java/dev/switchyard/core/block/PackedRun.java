@@ -6,6 +6,9 @@ import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
+import java.util.BitSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * A run as one node sends it to another, from {@link ClusterVersion#THIRD} on: an {@link EventBlock} that defines its own names. It
@@ -52,6 +55,18 @@ public final class PackedRun {
             count++;
         }
         return count;
+    }
+
+    /** The buckets of the events at those places of a packed run. */
+    public static BitSet buckets(Bytes run, IntPredicate wanted) {
+        OpenBlock block = new OpenBlock();
+        block.read(blockOf(run));
+        char[] bySeries = block.names.series().buckets();
+        BitSet buckets = new BitSet();
+        IntStream.range(0, block.columns.count)
+                .filter(wanted)
+                .forEach(event -> buckets.set(bySeries[block.columns.series[event]]));
+        return buckets;
     }
 
     /** A run of either form as rows. It puts each event's text together again, so it is for what is seldom done. */

@@ -30,11 +30,12 @@ final class Renumbering {
         return known;
     }
 
-    void translate(int[] numbers, int from, int[] into, int at, int count) {
-        for (int i = 0; i < count; i++) {
-            int number = numbers[from + i];
+    /** Replaces so many numbers, from this place on. */
+    void translate(int[] numbers, int from, int count) {
+        for (int i = from; i < from + count; i++) {
+            int number = numbers[i];
             int found = number < known.length ? known[number] : Numbering.ABSENT;
-            into[at + i] = found != Numbering.ABSENT ? found : find(number);
+            numbers[i] = found != Numbering.ABSENT ? found : find(number);
         }
     }
 

@@ -88,17 +88,37 @@ final class RestColumn {
         endEvent();
     }
 
-    void add(RestColumn other, int from, int events, Renumbering numbers) {
+    void add(RestColumn other, int from, int events) {
         int first = other.starts[from];
         int more = other.starts[from + events] - first;
         roomForPieces(more);
-        numbers.translate(other.pieces, first, pieces, pieceCount, more);
+        System.arraycopy(other.pieces, first, pieces, pieceCount, more);
         for (int i = 1; i <= events; i++) {
             starts[count + i] = other.starts[from + i] + (pieceCount - first);
         }
         values.copy(count, other.values, from, events);
         count += events;
         pieceCount += more;
+        valueBytes = values.starts[count];
+    }
+
+    void add(RestColumn other, int[] chosen, int from, int events) {
+        int next = pieceCount;
+        for (int i = 0; i < events; i++) {
+            int event = chosen[from + i];
+            next += other.starts[event + 1] - other.starts[event];
+            starts[count + i + 1] = next;
+        }
+        roomForPieces(next - pieceCount);
+        for (int i = 0, to = pieceCount; i < events; i++) {
+            // Written so, it is no counted loop, whose set-up would cost more than its few turns.
+            for (int at = other.starts[chosen[from + i]], end = starts[count + i + 1]; to != end; ) {
+                pieces[to++] = other.pieces[at++];
+            }
+        }
+        values.copy(count, other.values, chosen, from, events);
+        count += events;
+        pieceCount = next;
         valueBytes = values.starts[count];
     }
 

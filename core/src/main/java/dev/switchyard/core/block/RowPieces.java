@@ -1,8 +1,8 @@
 package dev.switchyard.core.block;
 
 import dev.switchyard.protocol.MalformedException;
+import dev.switchyard.protocol.PieceDefinitions;
 import dev.switchyard.protocol.PieceTable;
-import dev.switchyard.protocol.RunPieces;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -20,7 +20,7 @@ final class RowPieces {
     static final int OWN = 1;
 
     private final Pieces defined;
-    private @Nullable RunPieces sent;
+    private @Nullable PieceDefinitions sent;
     private @Nullable PieceTable own;
 
     /** By its key, each piece's number among those defined; 0 if it has none. */
@@ -44,11 +44,11 @@ final class RowPieces {
     }
 
     /** @param ownTable null unless some rest came as text */
-    void use(@Nullable RunPieces ending, boolean anySent, @Nullable PieceTable ownTable) {
-        if (anySent && ending == null) {
+    void use(@Nullable PieceDefinitions gateways, boolean anySent, @Nullable PieceTable ownTable) {
+        if (anySent && gateways == null) {
             throw new MalformedException("a run lacks the pieces of its events");
         }
-        sent = ending;
+        sent = gateways;
         own = ownTable;
     }
 

@@ -13,29 +13,18 @@ import org.jspecify.annotations.Nullable;
  * which a leader does once for each. It learns from what it reads, so each thread keeps one.
  */
 public final class RowReader {
-    private final RecentNames recentSeries = new RecentNames();
-    private final RecentNames recentSources = new RecentNames();
     private final IdPacker ids = new IdPacker();
 
     /** For the rests that come as text. */
     private @Nullable RestPacker packer;
 
-    /** Leaves names and ids where they are in the rows, so each event has names of its own. Throws {@link MalformedException} if the run is cut short. */
-    void readToJudge(Bytes rows, OpenBlock into) {
-        read(rows, into);
-        into.names.series().leanOn(rows.array(), into.columns.count);
-        into.names.sources().leanOn(rows.array(), into.columns.count);
-    }
-
-    /** As {@link #readToJudge}, but it copies the names, and mostly once each. */
-    void readToSend(Bytes rows, OpenBlock into) {
-        read(rows, into);
-        EventColumns columns = into.columns;
-        recentSeries.number(rows.array(), columns.count, into.names.series(), columns.series);
-        recentSources.number(rows.array(), columns.count, into.names.sources(), columns.sources);
-    }
-
-    private void read(Bytes rows, OpenBlock into) {
+    /**
+     * Leaves names and ids where they are in the rows, so each event has names of its own. Throws {@link MalformedException} if the
+     * run is cut short.
+     *
+     * @param pieces with which its rests are packed; null if the run ends with their definitions, or needs none
+     */
+    void read(Bytes rows, @Nullable PieceTable pieces, OpenBlock into) {
         into.clear();
         if (packer != null && packer.pieces.isCrowded()) {
             packer = null;
@@ -61,7 +50,10 @@ public final class RowReader {
             }
         }
         into.hasPieceKeys = true;
-        into.rowPieces.use(event.pieces(), anyPacked, anyText && packer != null ? packer.pieces : null);
+        into.rowPieces.use(
+                pieces != null ? pieces : event.pieces(), anyPacked, anyText && packer != null ? packer.pieces : null);
+        into.names.series().leanOn(rows.array(), columns.count);
+        into.names.sources().leanOn(rows.array(), columns.count);
     }
 
     private static void noteNames(EventReader event, int row, OpenBlock into) {

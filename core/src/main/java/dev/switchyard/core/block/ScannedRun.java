@@ -45,7 +45,7 @@ public final class ScannedRun {
             ids.read(block.columns.ids, 0, count());
             block.names.pieces().definitions.hashes(key.source);
         } else {
-            reader.readToJudge(run, block);
+            reader.read(run, null, block);
         }
         weight = PackedRun.weight(run);
         Dictionary names = block.names;

@@ -49,6 +49,19 @@ final class Slices {
         }
     }
 
+    /** The same for the events whose places are in {@code chosen}, from {@code from} on. */
+    void copy(int first, Slices other, int[] chosen, int from, int events) {
+        int end = starts[first];
+        for (int i = 0; i < events; i++) {
+            end += other.length(chosen[from + i]);
+            starts[first + i + 1] = end;
+        }
+        byte[] out = room(starts[first], end - starts[first]);
+        for (int i = 0; i < events; i++) {
+            Words.copy(other.array, other.starts[chosen[from + i]], out, starts[first + i], length(first + i));
+        }
+    }
+
     /** Takes a block's bytes without a copy. The caller has put each event's length in {@link #starts}, from place 1 on. */
     void borrow(Bytes all, int count) {
         int[] at = starts;

@@ -1,10 +1,12 @@
 package dev.switchyard.core.inbox;
 
+import dev.switchyard.core.block.RunSorter;
 import dev.switchyard.core.inbox.Bundle.Parcel;
 import dev.switchyard.core.timeline.Floors;
 import dev.switchyard.core.timeline.Hold;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import java.util.ArrayDeque;
@@ -22,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  * timeline reaches that, any log may turn out to be it.
  */
 final class Backlog {
+    /** Leaves room for {@link Delivery#dated}. */
+    private static final int MOST_RUN_BYTES = EventFormat.MAX_RUN_BYTES - 2 * Long.BYTES;
+
     private final Settings settings;
+    private final RunSorter sorter = new RunSorter(MOST_RUN_BYTES);
 
     /** By first index, and so also in the order of {@code logged_by}. */
     private final NavigableMap<Long, Bundle> bundles = new TreeMap<>();
@@ -83,7 +89,7 @@ final class Backlog {
     private void sort(Bundle bundle, Partitioner homes, Floors floors) {
         List.copyOf(bundle.parcels.values()).forEach(this::unlist);
         bundle.sortedBy = homes;
-        Map<Integer, List<Bytes>> sorted = bundle.unsorted == null ? null : Runs.sort(bundle.unsorted, homes);
+        Map<Integer, List<Bytes>> sorted = bundle.unsorted == null ? null : sorter.sort(bundle.unsorted, homes);
         bundle.unsorted = null;
         IntStream all = sorted == null
                 ? IntStream.range(0, homes.logs())
@@ -101,7 +107,7 @@ final class Backlog {
 
     /** Takes a bundle's runs as they were read back. */
     void fill(Bundle bundle, List<Bytes> runs) {
-        Map<Integer, List<Bytes>> sorted = Runs.sort(runs, Objects.requireNonNull(bundle.sortedBy));
+        Map<Integer, List<Bytes>> sorted = sorter.sort(runs, Objects.requireNonNull(bundle.sortedBy));
         for (Parcel parcel : List.copyOf(bundle.parcels.values())) {
             if (!sorted.containsKey(parcel.home)) {
                 remove(parcel);

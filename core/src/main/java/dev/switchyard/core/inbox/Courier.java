@@ -1,5 +1,6 @@
 package dev.switchyard.core.inbox;
 
+import dev.switchyard.core.block.PackedRun;
 import dev.switchyard.core.inbox.Bundle.Parcel;
 import dev.switchyard.core.timeline.Floors;
 import dev.switchyard.core.timeline.Timeline;
@@ -47,6 +48,8 @@ final class Courier {
     private long nowMs;
     private long round;
     private long roundAtMs = Long.MIN_VALUE;
+    private long lastRoundMs = Long.MIN_VALUE;
+    private long tickS;
     private boolean isReading;
     private boolean closed;
 
@@ -63,7 +66,15 @@ final class Courier {
     /** Returns the time of the next round. */
     long poll(Timeline timeline, Floors newest, long timeMs) {
         nowMs = timeMs;
+        if (timeline.timeS() > tickS) {
+            // All inboxes hear of a tick together, so their rounds meet in one entry of each home. Half a round later,
+            // the
+            // last second's events are stored, and its commits are over.
+            tickS = timeline.timeS();
+            roundAtMs = Math.min(lastRoundMs + ROUND_MS, nowMs) + ROUND_MS / 2;
+        }
         if (nowMs >= roundAtMs) {
+            lastRoundMs = nowMs;
             roundAtMs = nowMs + ROUND_MS;
             round++;
             floors = floors.raisedTo(newest);
@@ -125,7 +136,7 @@ final class Courier {
     private boolean hear(Parcel parcel, Bytes run, Verdicts verdicts) {
         if (verdicts.outcome() == Verdicts.Outcome.NO_ROOM) {
             parcel.wasTurnedAway = true;
-            floods.pause(Runs.buckets(run, place -> true), nowMs);
+            floods.pause(PackedRun.buckets(run, place -> true), nowMs);
         }
         if (verdicts.outcome() != Verdicts.Outcome.JUDGED) {
             return false;
@@ -136,7 +147,7 @@ final class Courier {
         }
         if (!verdicts.details().isEmpty()) {
             parcel.wasTurnedAway = true;
-            floods.pause(Runs.buckets(run, verdicts.details()::containsKey), nowMs);
+            floods.pause(PackedRun.buckets(run, verdicts.details()::containsKey), nowMs);
         }
         return IntStream.range(0, verdicts.codes().length)
                 .allMatch(place -> verdicts.get(place).isCounted());

@@ -20,6 +20,9 @@ public interface InboxHost extends Log {
 
     Limits limits();
 
+    /** The time between two entries under a steady load. */
+    long lingerMs();
+
     /** Takes it to its home's leader. Those of one round come together, so a host may send a row of the grid as one call. */
     void deliver(Delivery delivery, Consumer<Verdicts> reply);
 

@@ -1,12 +1,15 @@
 package dev.switchyard.core.inbox;
 
+import dev.switchyard.core.block.RunPacker;
 import dev.switchyard.core.control.cluster.InboxNews;
 import dev.switchyard.core.control.cluster.Inboxes;
+import dev.switchyard.core.partition.Linger;
 import dev.switchyard.core.timeline.Floors;
 import dev.switchyard.core.timeline.Hold;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.PieceTable;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -32,7 +35,6 @@ public final class InboxLeader {
 
     /** An entry until it is applied. */
     private static final class Draft {
-        final List<Bytes> runs = new ArrayList<>();
         final List<Waiting> waiting = new ArrayList<>();
         int bytes;
         long appendedAtMs;
@@ -46,6 +48,10 @@ public final class InboxLeader {
     /** By mark, oldest first. */
     private final Map<Long, Draft> inFlight = new LinkedHashMap<>();
 
+    /** The draft's events. */
+    private final RunPacker events = new RunPacker();
+
+    private final Linger linger = new Linger();
     private Draft draft = new Draft();
     private long mark;
     private long unappliedBytes;
@@ -68,29 +74,39 @@ public final class InboxLeader {
         return !stopping && !resigned && !applied.isStopped();
     }
 
-    /** Call {@link #poll} afterwards. The reply comes exactly once. A run that is cut short throws, and stores nothing. */
+    /** Call {@link #poll} by {@link #entryDueMs}. The reply comes exactly once. A run that is cut short throws, and stores nothing. */
     public void store(Bytes run, long nowMs, Consumer<Receipt> reply) {
+        store(run, null, nowMs, reply);
+    }
+
+    /**
+     * As that. It is done with the rows when it returns, and says how many it will store.
+     *
+     * @param pieces null unless this node has made the rows, which are then valid, and do not end with their pieces
+     */
+    public int store(Bytes run, @Nullable PieceTable pieces, long nowMs, Consumer<Receipt> reply) {
         askedAtMs = nowMs;
         if (!isOpen() || timeS == 0 || !hasRoomFor(run)) {
             reply.accept(Receipt.nothing());
-            return;
+            return 0;
         }
         // Its home reaches this inbox's time, and judges the event no later than at logged_by.
         long earliest =
                 EventFormat.nanos(timeS + Floors.SLACK_S - host.settings().latenessS(), 0);
         long latest = EventFormat.nanos(timeS + host.settings().maxFutureS(), 0);
-        Runs.Part timely = Runs.pick(run, earliest, latest, courier.floods.pausedBuckets(nowMs));
-        if (timely.places().isEmpty()) {
+        Runs.Part timely = Runs.pick(run, pieces, earliest, latest, courier.floods.pausedBuckets(nowMs), events);
+        if (timely.count() == 0) {
             reply.accept(Receipt.nothing());
-            return;
+            return 0;
         }
-        draft.runs.add(timely.run());
         draft.waiting.add(new Waiting(timely.places(), reply));
-        draft.bytes += timely.run().length();
-        unappliedBytes += timely.run().length();
+        linger.arrived(nowMs);
+        unappliedBytes += events.bytes() - draft.bytes;
+        draft.bytes = events.bytes();
         if (draft.bytes >= FULL_ENTRY_BYTES) {
             append(nowMs);
         }
+        return timely.count();
     }
 
     private boolean hasRoomFor(Bytes run) {
@@ -119,7 +135,10 @@ public final class InboxLeader {
         }
         boolean stops = (seat != null && seat.retired())
                 || nowMs - askedAtMs > host.limits().idleMs();
-        if (!draft.runs.isEmpty() && (inFlight.isEmpty() || nextS > timeS || stops)) {
+        if (nowMs >= entryDueMs()) {
+            linger.waited(host.lingerMs(), nowMs);
+            append(nowMs);
+        } else if (!events.isEmpty() && (nextS > timeS || stops)) {
             append(nowMs);
         }
         timeS = nextS;
@@ -127,7 +146,12 @@ public final class InboxLeader {
         if (inFlight.isEmpty() && !applied.isStopped() && (timeS > applied.timeS() || stopping)) {
             append(nowMs);
         }
-        return courier.poll(timeline, hold.knownFloors(), nowMs);
+        return Math.min(entryDueMs(), courier.poll(timeline, hold.knownFloors(), nowMs));
+    }
+
+    /** An entry costs as much as a thousand events, so a stream of requests shares a few. One that comes alone does not wait. */
+    public long entryDueMs() {
+        return events.isEmpty() || !inFlight.isEmpty() ? Long.MAX_VALUE : linger.dueMs(host.lingerMs());
     }
 
     /** For control, about once a second. */
@@ -142,8 +166,12 @@ public final class InboxLeader {
         full.appendedAtMs = nowMs;
         long sent = ++mark;
         inFlight.put(sent, full);
-        host.append(new InboxEntry(timeS, stopping, sent, full.runs).encode(), () -> answer(sent, null));
-        full.runs.clear();
+        List<Bytes> runs = List.of();
+        if (!events.isEmpty()) {
+            runs = List.of(events.take());
+            linger.appended(nowMs);
+        }
+        host.append(new InboxEntry(timeS, stopping, sent, runs).encode(), () -> answer(sent, null));
     }
 
     /** @param stored null if the entry is void or has no events */

@@ -18,6 +18,7 @@ final class Draft {
 
     private final Deque<Waiting> waiting = new ArrayDeque<>();
     private boolean urgent;
+    private long wantedByMs = Long.MAX_VALUE;
 
     /** The list must be empty. */
     Draft(long number, Fingerprints fingerprints) {
@@ -29,6 +30,16 @@ final class Draft {
     void await(Verdicts verdicts, long nowMs, Consumer<Verdicts> reply) {
         urgent = true;
         awaitAnyEntry(verdicts, nowMs, reply);
+    }
+
+    /** It calls for an entry only at that time. */
+    void awaitUntil(long untilMs, Verdicts verdicts, long nowMs, Consumer<Verdicts> reply) {
+        wantedByMs = Math.min(wantedByMs, untilMs);
+        awaitAnyEntry(verdicts, nowMs, reply);
+    }
+
+    long wantedByMs() {
+        return waiting.isEmpty() ? Long.MAX_VALUE : wantedByMs;
     }
 
     /** It calls for no entry of its own. */

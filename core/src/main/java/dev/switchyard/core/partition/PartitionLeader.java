@@ -47,6 +47,9 @@ public final class PartitionLeader {
     /** With those that only a held bucket has yet to pass. Every bookmark lists them. */
     private static final int MAX_KEPT_BACKFILLS = 16 * 1024;
 
+    /** No sender waits for what inboxes deliver, and their rounds come together, so one entry takes a whole round. */
+    private static final long DELIVERIES_GATHER_MS = 60;
+
     private static final long ANSWER_WITHIN_MS = 3_000;
     private static final long START_OVER_AFTER_MS = 30_000;
     private static final long BARRIER_RETRY_MS = 100;
@@ -165,6 +168,8 @@ public final class PartitionLeader {
                 // That the log has split is, like a verdict, true only once the batches before it are valid.
                 if (intake == Intake.RESENDS_AT_TICK) {
                     draft.awaitAnyEntry(verdicts, nowMs, reply);
+                } else if (intake == Intake.STORED) {
+                    draft.awaitUntil(nowMs + DELIVERIES_GATHER_MS, verdicts, nowMs, reply);
                 } else {
                     draft.await(verdicts, nowMs, reply);
                     timer.arrived(nowMs, !inFlight.isEmpty());
@@ -267,6 +272,7 @@ public final class PartitionLeader {
         if (draft.isAwaited() && !events) {
             dueMs = Math.min(dueMs, freeMs);
         }
+        dueMs = Math.min(dueMs, Math.max(draft.wantedByMs(), freeMs));
         if (nowMs >= dueMs) {
             if (events) {
                 timer.waited(cadence, nowMs);

@@ -21,6 +21,17 @@ class CourierTest {
     private final InboxRig rig = new InboxRig();
 
     @Test
+    void roundsFollowTheTickWheneverTheyBegan() {
+        for (int tickAfterMs : List.of(30, 190)) {
+            rig.round(InboxRig::accepting);
+            rig.nowMs += tickAfterMs;
+            rig.tick(1);
+
+            assertThat(rig.poll()).isEqualTo(rig.nowMs + 100);
+        }
+    }
+
+    @Test
     void aRoundHasOneRunForEachHome() {
         List.of(0, 1, 2, 3, 0).forEach(log -> rig.store(tenantOf(log)));
 

@@ -32,6 +32,41 @@ class InboxLeaderTest {
     }
 
     @Test
+    void aStreamOfRequestsSharesFewEntriesAndOneThatComesAloneDoesNotWait() {
+        rig.lingerMs = 25;
+        int entries = 0;
+        for (int request = 0; request < 100; request++, rig.nowMs += 2) {
+            rig.offer("acme", NOW);
+            entries += rig.uncommitted.size();
+            rig.commit();
+        }
+        assertThat(entries).isBetween(7, 10);
+
+        rig.nowMs += 25;
+        rig.commit();
+        assertThat(rig.receipts)
+                .hasSize(100)
+                .allMatch(receipt -> receipt.stored().get(0));
+
+        rig.nowMs += 25;
+        assertThat(rig.store("acme")).isTrue();
+        assertThat(rig.receipts).hasSize(101);
+    }
+
+    @Test
+    void aSenderThatAwaitsEachAckIsNotHeldToThatPace() {
+        rig.lingerMs = 25;
+        for (int request = 1; request <= 100; request++) {
+            rig.offer("acme", NOW);
+            while (rig.receipts.size() < request) {
+                rig.nowMs++;
+                rig.commit();
+            }
+        }
+        assertThat(rig.nowMs).isLessThan(100 * 6);
+    }
+
+    @Test
     void nothingIsPromisedBeforeTheCommitOrAfterThreeSecondsWithoutIt() {
         rig.offer("acme", NOW);
         assertThat(rig.receipts).isEmpty();

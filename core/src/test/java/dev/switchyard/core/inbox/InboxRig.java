@@ -3,13 +3,13 @@ package dev.switchyard.core.inbox;
 import static dev.switchyard.core.RandomEvents.NOW_S;
 
 import dev.switchyard.core.RandomEvents;
+import dev.switchyard.core.block.PackedRun;
 import dev.switchyard.core.control.cluster.Inboxes;
 import dev.switchyard.core.timeline.Floors;
 import dev.switchyard.core.timeline.Hold;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
-import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdict;
@@ -37,6 +37,7 @@ final class InboxRig implements InboxHost {
     InboxState state = new InboxState();
     InboxLeader leader;
     long nowMs;
+    long lingerMs;
     int reads;
 
     private final List<Bytes> log = new ArrayList<>();
@@ -65,11 +66,7 @@ final class InboxRig implements InboxHost {
     }
 
     static Verdicts all(Verdict verdict, Delivery delivery, Map<Integer, String> details) {
-        int count = 0;
-        for (EventReader event = new EventReader(delivery.events()); event.next(); ) {
-            count++;
-        }
-        byte[] codes = new byte[count];
+        byte[] codes = new byte[PackedRun.count(delivery.events())];
         Arrays.fill(codes, verdict.code());
         return new Verdicts(Verdicts.Outcome.JUDGED, NOW_S, codes, details);
     }
@@ -99,8 +96,9 @@ final class InboxRig implements InboxHost {
         return receipts.get(receipts.size() - 1).stored().get(0);
     }
 
-    void poll() {
-        leader.poll(timeline, new Hold(1, floors), Inboxes.NONE.with(seat), nowMs);
+    /** Returns when it wants the next. */
+    long poll() {
+        return leader.poll(timeline, new Hold(1, floors), Inboxes.NONE.with(seat), nowMs);
     }
 
     void commit() {
@@ -162,6 +160,11 @@ final class InboxRig implements InboxHost {
     @Override
     public Limits limits() {
         return limits;
+    }
+
+    @Override
+    public long lingerMs() {
+        return lingerMs;
     }
 
     @Override

@@ -4,54 +4,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.EventReader;
-import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.PieceTable;
 import dev.switchyard.protocol.cloudevents.CloudEvents;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** With runs that gateways have packed, each by its own table. */
+/** With a run whose rests a gateway has packed. */
 class RunsTest {
-    private static final Partitioner PARTITIONER = new Partitioner(2, 2, 1);
-
     private final Random random = new Random(1);
-    private final List<PieceTable> gateways = List.of(new PieceTable(1), new PieceTable(2));
     private int ids;
 
     @Test
-    void sortingKeepsEveryEventAndItsDataInRunsThatAHomeTakes() {
-        List<Bytes> runs = IntStream.range(0, 65)
-                .mapToObj(i -> run(gateways.get(i / 60), 500))
-                .toList();
-
-        Map<Integer, List<Bytes>> sorted = Runs.sort(runs, PARTITIONER);
-
-        assertThat(sorted).containsOnlyKeys(0, 1);
-        sorted.forEach((log, parts) -> {
-            assertThat(parts)
-                    .anyMatch(part -> part.length() > EventFormat.MAX_RUN_BYTES - 1000)
-                    .allMatch(part -> new Delivery(log, Long.MAX_VALUE, false, part)
-                                    .dated()
-                                    .length()
-                            <= EventFormat.MAX_RUN_BYTES);
-            assertThat(listed(parts))
-                    .isEqualTo(listed(runs).stream()
-                            .filter(event -> event.startsWith(log + " "))
-                            .toList());
-        });
-    }
-
-    @Test
     void aPartOfARunKeepsItsData() {
-        Bytes run = run(gateways.get(0), 3);
+        Bytes run = run(new PieceTable(1), 3);
         List<String> all = listed(List.of(run));
 
         assertThat(listed(List.of(Runs.only(run, place -> place != 1)))).containsExactly(all.get(0), all.get(2));
@@ -78,8 +49,7 @@ class RunsTest {
             assertThat(new EventReader(run).pieces()).isNotNull();
             for (EventReader event = new EventReader(run); event.next(); ) {
 
-                events.add(PARTITIONER.log(event) + " " + event.id()
-                        + new String(event.rest().copy(), StandardCharsets.UTF_8));
+                events.add(event.id() + new String(event.rest().copy(), StandardCharsets.UTF_8));
             }
         }
         return events;

@@ -32,6 +32,7 @@ class StoredIntakeTest {
     private final PartitionLeader leader = state.lead(0, (entry, onDoubt) -> unapplied.add(entry), 0);
     private final Timeline timeline = Timeline.founding("v1", false).withTick(NOW_S);
     private int ids;
+    private long nowMs;
 
     @BeforeEach
     void passTheBarrier() {
@@ -47,6 +48,24 @@ class StoredIntakeTest {
         assertThat(past.codes()).isEmpty();
         assertThat(past.loggedAtS()).isEqualTo(NOW_S);
         assertThat(deliver(run, Intake.STORED, NOW_S).codes()).containsExactly(Verdict.ACCEPTED.code());
+    }
+
+    @Test
+    void aRoundOfDeliveriesSharesOneEntryUnlessOneIsDue() {
+        List<Verdicts> replies = new ArrayList<>();
+        for (; nowMs < 60; nowMs += 10) {
+            leader.submit(dated(run(1, 0, NOW_S), NOW_S + 2), Intake.STORED, NOW_S * 1000, nowMs, replies::add);
+            assertThat(leader.poll(timeline, Cadence.of(0), nowMs)).isEqualTo(60);
+        }
+        assertThat(unapplied).isEmpty();
+
+        nowMs = 60;
+        settle();
+        assertThat(replies).hasSize(6);
+
+        leader.submit(dated(run(1, 0, NOW_S), NOW_S), Intake.DUE, NOW_S * 1000, nowMs, replies::add);
+        settle();
+        assertThat(replies).hasSize(7);
     }
 
     @Test
@@ -92,19 +111,23 @@ class StoredIntakeTest {
                 .toList());
     }
 
+    private static Bytes dated(Bytes run, long loggedByS) {
+        return new Encoder().putVarint(loggedByS).putRaw(run).bytes();
+    }
+
     private Verdicts deliver(Bytes run, Intake intake, long loggedByS) {
         List<Verdicts> replies = new ArrayList<>();
-        Bytes dated = new Encoder().putVarint(loggedByS).putRaw(run).bytes();
-        leader.submit(dated, intake, NOW_S * 1000, 0, replies::add);
+        leader.submit(dated(run, loggedByS), intake, NOW_S * 1000, nowMs, replies::add);
+        nowMs += 60;
         settle();
         return replies.get(0);
     }
 
     private void settle() {
-        leader.poll(timeline, Cadence.of(0), 0);
+        leader.poll(timeline, Cadence.of(0), nowMs);
         while (!unapplied.isEmpty()) {
             state.apply(state.index() + 1, unapplied.remove());
-            leader.poll(timeline, Cadence.of(0), 0);
+            leader.poll(timeline, Cadence.of(0), nowMs);
         }
     }
 }

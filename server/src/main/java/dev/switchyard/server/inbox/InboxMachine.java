@@ -8,10 +8,12 @@ import dev.switchyard.core.inbox.InboxLeader;
 import dev.switchyard.core.inbox.InboxState;
 import dev.switchyard.core.inbox.Receipt;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.PieceTable;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
+import dev.switchyard.server.partition.EntryBudget;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.ReplicaLog;
 import java.io.IOException;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -72,6 +75,11 @@ final class InboxMachine implements ReplicatedMachine, InboxHost {
     }
 
     @Override
+    public Loop loop() {
+        return loop;
+    }
+
+    @Override
     public void apply(long index, Bytes entry) {
         loop.awaitOnEitherThread(() -> {
             state.apply(index, entry);
@@ -107,18 +115,37 @@ final class InboxMachine implements ReplicatedMachine, InboxHost {
         return open;
     }
 
-    /** From any thread. The run must be valid. */
+    /** From any thread. The run must end with its pieces. */
     CompletableFuture<Receipt> store(Bytes run) {
         CompletableFuture<Receipt> receipt = new CompletableFuture<>();
-        loop.executeHereIfIdle(() -> {
-            if (leader == null) {
-                receipt.complete(Receipt.nothing());
-            } else {
-                leader.store(run, Loop.nowMs(), receipt::complete);
-                poll();
-            }
-        });
+        loop.executeHereIfIdle(() -> storeNow(run, null, receipt));
         return receipt;
+    }
+
+    /**
+     * From any thread, for so many rows that this node has made, and only lends. It mostly reads them at once.
+     *
+     * @return a copy of them, unless it has taken them all
+     */
+    Bytes store(Bytes rows, int count, PieceTable pieces, CompletableFuture<Receipt> receipt) {
+        AtomicInteger taken = new AtomicInteger();
+        boolean isRead = loop.tryHere(() -> taken.set(storeNow(rows, pieces, receipt)));
+        Bytes copy = taken.get() == count ? Bytes.EMPTY : Bytes.of(rows.copy());
+        if (!isRead) {
+            loop.execute(() -> storeNow(copy, pieces, receipt));
+        }
+        return copy;
+    }
+
+    private int storeNow(Bytes run, @Nullable PieceTable pieces, CompletableFuture<Receipt> receipt) {
+        if (leader == null) {
+            receipt.complete(Receipt.nothing());
+            return 0;
+        }
+        int taken = leader.store(run, pieces, Loop.nowMs(), receipt::complete);
+        // The loop's own thread cuts entries and sorts rounds, so that no sender's thread is kept from its sockets.
+        pollBy(leader.entryDueMs());
+        return taken;
     }
 
     void poll() {
@@ -126,15 +153,18 @@ final class InboxMachine implements ReplicatedMachine, InboxHost {
             return;
         }
         InboxLink link = node.link;
-        long nowMs = Loop.nowMs();
-        long dueMs = leader.poll(link.timeline(), link.hold(), link.inboxes(), nowMs);
+        long dueMs = leader.poll(link.timeline(), link.hold(), link.inboxes(), Loop.nowMs());
         open = leader.isOpen();
+        pollBy(dueMs);
+    }
+
+    private void pollBy(long dueMs) {
         if (dueMs < timerAtMs) {
             if (timer != null) {
                 timer.cancel(false);
             }
             timerAtMs = dueMs;
-            timer = loop.after(dueMs - nowMs, () -> {
+            timer = loop.after(dueMs - Loop.nowMs(), () -> {
                 timerAtMs = Long.MAX_VALUE;
                 poll();
             });
@@ -173,6 +203,11 @@ final class InboxMachine implements ReplicatedMachine, InboxHost {
     @Override
     public Limits limits() {
         return node.limits(!replica.followersLackRoom());
+    }
+
+    @Override
+    public long lingerMs() {
+        return EntryBudget.OF_THIS_NODE.inboxLingerMs();
     }
 
     @Override

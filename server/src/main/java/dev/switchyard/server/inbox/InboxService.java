@@ -48,6 +48,9 @@ public final class InboxService implements AutoCloseable {
     private final AtomicBoolean reporting = new AtomicBoolean();
     private volatile boolean wanted;
 
+    /** Asking for it is a system call, which no request should wait for. */
+    private volatile long diskShareBytes;
+
     /** @param line is first asked once a replica is opened */
     public InboxService(
             String name, Settings settings, InboxLink link, DiskSpace disk, Supplier<Deliveries.Line> line) {
@@ -97,6 +100,7 @@ public final class InboxService implements AutoCloseable {
     }
 
     private void report() {
+        diskShareBytes = disk.totalBytes() / DISK_PART;
         machines.forEach((inbox, machine) -> {
             machine.trimIfDue();
             handToOwner(link.inboxes().seats().get(inbox), machine.replica);
@@ -129,7 +133,7 @@ public final class InboxService implements AutoCloseable {
     }
 
     InboxHost.Limits limits(boolean followersHaveRoom) {
-        long diskBytes = followersHaveRoom && disk.isRoomy() ? disk.totalBytes() / DISK_PART : 0;
+        long diskBytes = followersHaveRoom && disk.isRoomy() ? diskShareBytes : 0;
         return new InboxHost.Limits(diskBytes, Runtime.getRuntime().maxMemory() / HEAP_PART, IDLE_MS);
     }
 

@@ -27,12 +27,11 @@ public record StoringGateway(Gateway homes, InboxService inboxes) implements Gat
         if (inbox == null) {
             return submit(events, count, pieces);
         }
-        Bytes run = pieces.ended(events);
-        Bytes copied = new Bytes(run.array(), run.offset(), events.length());
         long beganNs = System.nanoTime();
-        return inbox.store(run)
-                .thenCompose(
-                        receipt -> withTheRest(receipt, (System.nanoTime() - beganNs) / 1000, copied, count, pieces));
+        CompletableFuture<Receipt> stored = new CompletableFuture<>();
+        Bytes copied = inbox.store(events, count, pieces, stored);
+        return stored.thenCompose(
+                receipt -> withTheRest(receipt, (System.nanoTime() - beganNs) / 1000, copied, count, pieces));
     }
 
     private CompletableFuture<BatchResult> withTheRest(

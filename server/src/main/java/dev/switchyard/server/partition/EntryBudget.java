@@ -7,8 +7,8 @@ import dev.switchyard.routing.Tempo;
  * How often a node's leaders may cut an entry. One costs as much as a few thousand events, so they share a number of them a
  * second. See journal/one-loop-for-an-entry.md.
  */
-record EntryBudget(long entriesPerS, long leastLingerMs, long mostLingerMs) {
-    static final EntryBudget OF_THIS_NODE = new EntryBudget(
+public record EntryBudget(long entriesPerS, long leastLingerMs, long mostLingerMs) {
+    public static final EntryBudget OF_THIS_NODE = new EntryBudget(
             Long.getLong(
                     "switchyard.entriesPerSecond", usualFor(Runtime.getRuntime().availableProcessors())),
             Tempo.LEAST_MS,
@@ -37,6 +37,11 @@ record EntryBudget(long entriesPerS, long leastLingerMs, long mostLingerMs) {
 
     static long usualFor(int cores) {
         return cores < 4 ? 20L * cores : Math.min(400, 25L * cores);
+    }
+
+    /** For a node's inbox. Where it has one, its logs need few entries. */
+    public long inboxLingerMs() {
+        return Math.max(leastLingerMs, Math.min(mostLingerMs, 1000 / entriesPerS));
     }
 
     /** @param wallZeroMs see {@link TimelineFeed#wallZeroMs} */

@@ -80,9 +80,14 @@ public final class Loop implements Executor, AutoCloseable {
 
     /** As {@link #execute}, for a short task, but if the loop is idle the caller takes its turn. It never waits. */
     public void executeHereIfIdle(Runnable task) {
-        if (turn.isHeldByCurrentThread() || !runIfIdle(task)) {
+        if (!tryHere(task)) {
             execute(task);
         }
+    }
+
+    /** Runs a short task on the caller's thread if the loop is idle, and returns whether it has. */
+    public boolean tryHere(Runnable task) {
+        return !turn.isHeldByCurrentThread() && runIfIdle(task);
     }
 
     private boolean runIfIdle(Runnable task) {

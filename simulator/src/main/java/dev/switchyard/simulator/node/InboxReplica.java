@@ -111,6 +111,11 @@ public final class InboxReplica extends Replica<InboxState.TrimPoint> {
         }
 
         @Override
+        public long lingerMs() {
+            return 25;
+        }
+
+        @Override
         public void deliver(Delivery delivery, Consumer<Verdicts> reply) {
             Runnable failed = () -> reply.accept(Verdicts.of(Verdicts.Outcome.IN_DOUBT));
             if (groups.cutOffHomes.contains(delivery.home())) {
