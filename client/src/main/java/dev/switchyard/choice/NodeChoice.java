@@ -68,9 +68,14 @@ public final class NodeChoice {
     }
 
     /** The node for a new request. */
-    public synchronized int choose(long nowNs) {
+    public int choose(long nowNs) {
+        return choose(node -> true, nowNs);
+    }
+
+    /** The same, among some of the nodes. It is {@link #NONE} if there are none. */
+    public synchronized int choose(IntPredicate among, long nowNs) {
         credit = Math.min(MOST_SAVED_HEDGES * REQUESTS_PER_HEDGE, credit + 1);
-        return quickest(NONE, nowNs);
+        return quickest(among, nowNs);
     }
 
     /** When to ask {@link #hedge}. If most requests take over 100 ms, the few hedges go to those that are slow among them. */
@@ -79,12 +84,15 @@ public final class NodeChoice {
     }
 
     /** A second node for a request that is slow, or {@link #NONE} if 5% of requests have had one. */
-    public synchronized int hedge(int first, long nowNs) {
-        if (credit < REQUESTS_PER_HEDGE || nodes.size() == 1) {
-            return NONE;
-        }
-        credit -= REQUESTS_PER_HEDGE;
-        return quickest(first, nowNs);
+    public int hedge(int first, long nowNs) {
+        return hedge(node -> node != first, nowNs);
+    }
+
+    /** The same, among some of the nodes. */
+    public synchronized int hedge(IntPredicate among, long nowNs) {
+        int second = credit < REQUESTS_PER_HEDGE ? NONE : quickest(among, nowNs);
+        credit -= second == NONE ? 0 : REQUESTS_PER_HEDGE;
+        return second;
     }
 
     public synchronized Attempt begin(int node, long nowNs) {
@@ -131,16 +139,17 @@ public final class NodeChoice {
         return Math.max(medianOwnNs, Math.max(peakNs(node, nowNs), overdueNs));
     }
 
-    private int quickest(int except, long nowNs) {
-        int one = draw(near, except, NONE);
-        int other = draw(near, except, one);
+    /** For a request that has failed, which earns and costs no hedge. */
+    public synchronized int quickest(IntPredicate among, long nowNs) {
+        int one = draw(near, among, NONE);
+        int other = draw(near, among, one);
         int best = one;
         if (other != NONE && !isClearlySlower(other, one, nowNs)) {
             boolean lessBusy =
                     nodes.get(other).open.size() < nodes.get(one).open.size();
             best = lessBusy || isClearlySlower(one, other, nowNs) ? other : one;
         }
-        int away = draw(far, except, NONE);
+        int away = draw(far, among, NONE);
         return best == NONE || (away != NONE && isClearlySlower(best, away, nowNs)) ? away : best;
     }
 
@@ -149,11 +158,11 @@ public final class NodeChoice {
         return delayNs(node, nowNs) > otherNs + Math.max(CLEARLY_NS, otherNs);
     }
 
-    private int draw(int[] among, int except, int orThis) {
-        int first = among.length == 0 ? 0 : random.nextInt(among.length);
-        for (int step = 0; step < among.length; step++) {
-            int node = among[(first + step) % among.length];
-            if (node != except && node != orThis) {
+    private int draw(int[] from, IntPredicate among, int except) {
+        int first = from.length == 0 ? 0 : random.nextInt(from.length);
+        for (int step = 0; step < from.length; step++) {
+            int node = from[(first + step) % from.length];
+            if (node != except && among.test(node)) {
                 return node;
             }
         }

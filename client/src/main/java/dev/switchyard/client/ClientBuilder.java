@@ -7,6 +7,10 @@ import dev.switchyard.routing.EventRouter;
 import dev.switchyard.routing.GridRoute;
 import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.routing.Layout;
+import dev.switchyard.routing.InboxRouter;
+import dev.switchyard.routing.Router;
+import dev.switchyard.routing.StoreProtocol;
+import java.util.concurrent.ScheduledExecutorService;
 import dev.switchyard.routing.LeaderDirectory;
 import dev.switchyard.routing.RoutingPolicy;
 import dev.switchyard.routing.RpcCarrier;
@@ -43,6 +47,8 @@ public final class ClientBuilder {
     private Duration connectTimeout = Duration.ofSeconds(10);
     private boolean backfill;
     private boolean waitForStalledLogs = true;
+    private boolean storedAcks;
+    private @Nullable String zone;
 
     ClientBuilder() {}
 
@@ -126,6 +132,22 @@ public final class ClientBuilder {
         return this;
     }
 
+    /**
+     * With true, an event may be answered {@code STORED} as soon as one node's inbox has it on two disks, so no slow log holds it up.
+     * It counts exactly once, but the result does not say whether it was a duplicate, and of two events that differ and share an
+     * identity, either may win. Events that no inbox takes get the usual verdicts, as do all those of a {@link #backfill} client.
+     */
+    public ClientBuilder storedAcks(boolean enabled) {
+        storedAcks = enabled;
+        return this;
+    }
+
+    /** With {@link #storedAcks}, the client prefers the nodes of this zone, unless they are clearly slower. */
+    public ClientBuilder zone(@Nullable String name) {
+        zone = name == null || name.isBlank() ? null : name.strip();
+        return this;
+    }
+
     /** Throws {@link SwitchyardException} if no node answers or the token is refused. */
     public SwitchyardClient connect() {
         if (addresses.isEmpty() || token.isEmpty()) {
@@ -168,11 +190,19 @@ public final class ClientBuilder {
             if (!waitForStalledLogs) {
                 router.shedStalledWhen(budget::isAwaited);
             }
-            return new RoutingClient(router, budget, giveUpAfter, disconnect);
+            Router front = storedAcks && !backfill ? storing(router, rpc, policy, network.loops().next()) : router;
+            return new RoutingClient(front, budget, giveUpAfter, disconnect);
         } catch (RuntimeException e) {
             disconnect.run();
             throw e;
         }
+    }
+
+    private Router storing(EventRouter homes, Rpc rpc, RoutingPolicy policy, ScheduledExecutorService loop) {
+        InboxRouter router =
+                new InboxRouter(homes, new RpcCarrier(rpc, StoreProtocol.STORE, giveUpAfter), policy, zone, loop);
+        new InboxFinder(rpc, List.copyOf(addresses), zone, loop, router::learn).start();
+        return router;
     }
 
     private static Duration positive(String what, Duration duration) {

@@ -1,6 +1,6 @@
 package dev.switchyard.client;
 
-import dev.switchyard.routing.EventRouter;
+import dev.switchyard.routing.Router;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.time.Duration;
 import java.util.Set;
@@ -15,14 +15,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link EventRouter} with a memory budget in front of it, and a thread of its own for the user's callbacks. */
+/** A {@link Router} with a memory budget in front of it, and a thread of its own for the user's callbacks. */
 final class RoutingClient implements SwitchyardClient {
     /** What a result and its bookkeeping take, beside the events themselves. */
     private static final int BYTES_PER_EVENT = 13;
 
     private static final int BYTES_PER_SEND = 512;
 
-    private final EventRouter router;
+    private final Router router;
     private final MemoryBudget budget;
     private final Runnable disconnect;
     private final Set<CompletableFuture<?>> pending = ConcurrentHashMap.newKeySet();
@@ -38,7 +38,7 @@ final class RoutingClient implements SwitchyardClient {
 
     private boolean disconnected;
 
-    RoutingClient(EventRouter router, MemoryBudget budget, Duration giveUpAfter, Runnable disconnect) {
+    RoutingClient(Router router, MemoryBudget budget, Duration giveUpAfter, Runnable disconnect) {
         giveUpAfterNanos = TimeUnit.NANOSECONDS.convert(giveUpAfter);
         this.router = router;
         this.disconnect = disconnect;

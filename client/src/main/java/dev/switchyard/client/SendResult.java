@@ -12,13 +12,19 @@ import org.jspecify.annotations.Nullable;
  * @param wasInDoubt whether some attempt got no answer, so that a {@code DUPLICATE} may be of this very event
  * @param problem why it is invalid or unknown
  * @param mayHaveCounted whether a {@code TOO_LATE} event may have counted earlier; if not, it has never counted
+ * @param loggedBy the log time by which a {@code STORED} event counts; null for any other verdict
  */
 public record SendResult(
         Verdict verdict,
         @Nullable Instant loggedAt,
         boolean wasInDoubt,
         @Nullable String problem,
-        boolean mayHaveCounted) {
+        boolean mayHaveCounted,
+        @Nullable Instant loggedBy) {
+
+    public SendResult(Verdict verdict, @Nullable Instant loggedAt, boolean wasInDoubt, @Nullable String problem, boolean mayHaveCounted) {
+        this(verdict, loggedAt, wasInDoubt, problem, mayHaveCounted, null);
+    }
 
     public SendResult(Verdict verdict, @Nullable Instant loggedAt, boolean wasInDoubt, @Nullable String problem) {
         this(verdict, loggedAt, wasInDoubt, problem, false);

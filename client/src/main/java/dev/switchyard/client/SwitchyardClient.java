@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Sends usage events straight to the nodes that lead their partitions, and sends them again until each has a verdict.
+ * Sends usage events straight to the nodes that lead their partitions, or to inboxes, and sends them again until each has a verdict.
  * Threads may share one client. Futures always complete normally, on one thread of the client's.
  */
 public interface SwitchyardClient extends AutoCloseable {

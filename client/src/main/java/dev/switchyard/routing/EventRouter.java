@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * loop works in rounds: each sends what has gathered since the last, as one request for each node. The router's monitor
  * guards the queues.
  */
-public final class EventRouter implements AutoCloseable {
+public final class EventRouter implements Router {
     /** Enough for a verdict, if the node only seems cut off because its neighbours are down. */
     private static final long CUT_OFF_PATIENCE_MS = 300;
     /** A node that has just started may not know of a split yet. */
@@ -110,13 +110,7 @@ public final class EventRouter implements AutoCloseable {
         }
     }
 
-    /**
-     * Copies the events and returns without waiting. The future always completes normally, mostly on the router's loop and
-     * under its monitor, so move on from there before doing any work.
-     *
-     * @param size how many results there are: the run's events and the refused ones
-     * @param refused by index, the results that are invalid already and have no event in the run
-     */
+    @Override
     public CompletableFuture<BatchResult> submit(Bytes run, int size, Map<Integer, String> refused) {
         return submit(run, size, refused, null);
     }
@@ -152,7 +146,6 @@ public final class EventRouter implements AutoCloseable {
         return heldBytes.get();
     }
 
-    /** Answers unknown for whatever has no verdict, now and from now on. */
     @Override
     public synchronized void close() {
         closed = true;
@@ -189,7 +182,18 @@ public final class EventRouter implements AutoCloseable {
         for (int share = 0; share < split.shares(); share++) {
             queues.get(split.partition(share)).intake.add(split, share, nowMs);
         }
-        if (beat.arrived(split.endSlot(split.shares() - 1), wasIdle, nowMs)) {
+        arrived(split.endSlot(split.shares() - 1), wasIdle, nowMs);
+    }
+
+    /** Takes on events of any logs, which no inbox has stored. */
+    synchronized void adopt(Chunk mixed) {
+        boolean wasIdle = heldBytes.get() == 0;
+        sortAgain(mixed);
+        arrived(mixed.count(), wasIdle, Loops.nowMs());
+    }
+
+    private void arrived(int events, boolean wasIdle, long nowMs) {
+        if (beat.arrived(events, wasIdle, nowMs)) {
             loop.execute(TaskLoop.guarded(this::round));
         }
         if (!beating) {

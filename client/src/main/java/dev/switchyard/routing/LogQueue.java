@@ -64,7 +64,7 @@ final class LogQueue {
     private Setback lastSetback = Setback.NO_LEADER;
 
     /** One attempt. Each is equal only to itself, so the answer to an abandoned one is ignored. */
-    static final class Flight {
+    static final class Flight implements SendWindow.Sent {
         final LogQueue queue;
         final Chunk chunk;
         final String address;
@@ -75,6 +75,16 @@ final class LogQueue {
             this.queue = queue;
             this.chunk = chunk;
             this.address = address;
+        }
+
+        @Override
+        public int bytes() {
+            return chunk.size();
+        }
+
+        @Override
+        public long sentMs() {
+            return sentMs;
         }
     }
 

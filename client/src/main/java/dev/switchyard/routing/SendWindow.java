@@ -1,7 +1,6 @@
 package dev.switchyard.routing;
 
 import dev.switchyard.protocol.ByteRate;
-import dev.switchyard.routing.LogQueue.Flight;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -16,9 +15,16 @@ final class SendWindow {
     /** A fixed limit would cap the rate, so a fast leader may have as much as it judges in this time. */
     private static final long AHEAD_MS = 100;
 
+    /** What the window counts. Each is equal only to itself. */
+    interface Sent {
+        int bytes();
+
+        long sentMs();
+    }
+
     private final RoutingPolicy policy;
     /** Those that were given up too, since the leader still works on them. */
-    private final Set<Flight> unanswered = new LinkedHashSet<>();
+    private final Set<Sent> unanswered = new LinkedHashSet<>();
 
     private final ByteRate rate = new ByteRate();
     private long unansweredBytes;
@@ -34,30 +40,30 @@ final class SendWindow {
         return unansweredBytes >= limitBytes;
     }
 
-    void sent(Flight flight) {
+    void sent(Sent flight) {
         unanswered.add(flight);
-        unansweredBytes += flight.chunk.size();
+        unansweredBytes += flight.bytes();
     }
 
     /** For an attempt that has an answer of any kind, or has failed. */
-    void ended(Flight flight) {
-        unansweredBytes -= unanswered.remove(flight) ? flight.chunk.size() : 0;
+    void ended(Sent flight) {
+        unansweredBytes -= unanswered.remove(flight) ? flight.bytes() : 0;
     }
 
     /** The limit halves if verdicts come too late for events that have also queued here, and else grows back. */
-    void judged(Flight flight, long nowMs) {
+    void judged(Sent flight, long nowMs) {
         if (!unanswered.contains(flight)) {
             return;
         }
-        rate.add(flight.chunk.size(), nowMs);
-        long tookMs = nowMs - flight.sentMs;
+        rate.add(flight.bytes(), nowMs);
+        long tookMs = nowMs - flight.sentMs();
         if (tookMs < policy.maxFlightMs()) {
             // A whole chunk each time doubles the limit in a round trip, and so could quadruple the wait before it
             // shows.
-            int gainBytes = flight.chunk.size() / (tookMs < policy.maxFlightMs() / 4 ? 1 : SLOW_GROWTH);
+            int gainBytes = flight.bytes() / (tookMs < policy.maxFlightMs() / 4 ? 1 : SLOW_GROWTH);
             long mostBytes = Math.max(policy.maxFlyingBytes(), rate.bytesIn(AHEAD_MS, nowMs));
             limitBytes = Math.min(mostBytes, limitBytes + gainBytes);
-        } else if (flight.sentMs >= cutMs || policy.resendsAll()) {
+        } else if (flight.sentMs() >= cutMs || policy.resendsAll()) {
             // A client's whole window can be minutes of its link, too long to wait between cuts.
             limitBytes = Math.max(Chunk.MAX_BYTES, limitBytes / 2);
             cutMs = nowMs;
@@ -67,8 +73,8 @@ final class SendWindow {
     /** So that answers which never come cannot shut the window for good. */
     void forgetLost(long nowMs) {
         while (!unanswered.isEmpty()) {
-            Flight oldest = unanswered.iterator().next();
-            if ((nowMs - oldest.sentMs) / LOST_AFTER_PATIENCES < policy.patienceMs()) {
+            Sent oldest = unanswered.iterator().next();
+            if ((nowMs - oldest.sentMs()) / LOST_AFTER_PATIENCES < policy.patienceMs()) {
                 return;
             }
             ended(oldest);

@@ -11,6 +11,7 @@ record Setback(Kind kind, String message) {
             Kind.OVERLOADED,
             "a node has no memory or disk for new events: add nodes, or shorten `switchyard retention --remember`");
     static final Setback UNCONFIRMED = new Setback(Kind.IN_DOUBT, "its log's leader did not confirm it");
+    static final Setback UNSTORED = new Setback(Kind.IN_DOUBT, "no node confirmed that it is stored");
     static final Setback STALLED =
             new Setback(Kind.NOT_TAKEN, "its log has stopped answering, and other events needed the client's memory");
     static final Setback CLOSED = new Setback(Kind.NOT_TAKEN, "the sender was closed before it had a verdict");

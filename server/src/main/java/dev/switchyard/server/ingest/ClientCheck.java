@@ -10,6 +10,7 @@ import dev.switchyard.protocol.PieceTable;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.cloudevents.RestCheck;
 import dev.switchyard.routing.PartitionIngress;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -18,15 +19,41 @@ import java.util.concurrent.CompletableFuture;
  * Holds what Java clients send to the rules that the HTTP port applies to data, and packs it as that port does. It stands at the
  * client port, so that events which a node has decoded itself are not parsed twice. Any thread may call it.
  */
-final class ClientCheck {
+public final class ClientCheck {
     /** Routers send no longer runs. With its pieces, one might pass {@link EventFormat#MAX_RUN_BYTES}. */
     private static final int MOST_PACKED_BYTES = 256 << 10;
 
-    private static final ThreadLocal<RestCheck> CHECKS = ThreadLocal.withInitial(RestCheck::new);
     private static final ThreadLocal<Encoder> RUNS = ThreadLocal.withInitial(Encoder::new);
+
+    @SuppressWarnings("ThreadLocalUsage") // Each is made for this object's table of pieces.
+    private final ThreadLocal<RestCheck> checks = ThreadLocal.withInitial(RestCheck::new);
 
     private final GatewayPieces pieces = new GatewayPieces();
     private final RequestArrays arrays = new RequestArrays(Runtime.getRuntime().maxMemory() / 256);
+
+    /**
+     * A run of its own, with the events that passed.
+     *
+     * @param places theirs in what the client sent
+     * @param of how many it sent
+     */
+    public record Passed(Bytes run, BitSet places, int of) {}
+
+    /** For events that are stored before any log has seen them, so it checks all that a log does. Throws {@link MalformedException}. */
+    public Passed onlyValid(Bytes events) {
+        RestCheck check = restCheck();
+        Encoder run = RUNS.get();
+        run.truncate(0);
+        BitSet places = new BitSet();
+        int count = 0;
+        for (EventReader event = new EventReader(events); event.next(); count++) {
+            if (event.isValid() && check.problem(event) == null) {
+                places.set(count);
+                check.append(event, run);
+            }
+        }
+        return new Passed(check.pieces().ended(run.bytes()), places, count);
+    }
 
     /** Has the run judged, with a stand-in that no partition accepts in the place of each event that fails. */
     CompletableFuture<Verdicts> submit(PartitionIngress ingress, int partition, Bytes events) {
@@ -58,13 +85,17 @@ final class ClientCheck {
         return false;
     }
 
-    private Bytes check(Bytes events, Map<Integer, String> problems) {
+    private RestCheck restCheck() {
         PieceTable table = pieces.current();
-        if (!CHECKS.get().pieces().equals(table)) {
-            CHECKS.set(new RestCheck(table));
+        if (!checks.get().pieces().equals(table)) {
+            checks.set(new RestCheck(table));
         }
-        RestCheck check = CHECKS.get();
+        return checks.get();
+    }
 
+    private Bytes check(Bytes events, Map<Integer, String> problems) {
+        RestCheck check = restCheck();
+        PieceTable table = check.pieces();
         Encoder run = RUNS.get();
         run.truncate(0);
         EventReader event = new EventReader(events);

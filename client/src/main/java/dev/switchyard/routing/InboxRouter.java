@@ -1,0 +1,121 @@
+package dev.switchyard.routing;
+
+import dev.switchyard.client.BatchResult;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.Verdicts;
+import dev.switchyard.routing.InboxQueue.Attempt;
+import dev.switchyard.transport.Failures;
+import dev.switchyard.transport.Loops;
+import dev.switchyard.transport.TaskLoop;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's way to stored acks: it runs an {@link InboxQueue} in front of an {@link EventRouter}. One send may have events in both,
+ * so that router's monitor guards the queue too. See {@code journal/stored-acks-in-clients.md}.
+ */
+public final class InboxRouter implements Router {
+    private static final Partitioner UNDIVIDED = new Partitioner(1, 1, 1);
+
+    private final EventRouter homes;
+    private final Carrier carrier;
+    private final ScheduledExecutorService loop;
+    private final InboxChoice nodes;
+    private final InboxQueue queue;
+    private volatile boolean hasNodes;
+    private boolean beating;
+    private boolean closed;
+
+    /**
+     * Until it has {@linkplain #learn learned} of nodes, all events go to their logs.
+     *
+     * @param carrier calls {@link StoreProtocol#STORE}
+     * @param zone the sender's, if it has said
+     */
+    public InboxRouter(
+            EventRouter homes,
+            Carrier carrier,
+            RoutingPolicy policy,
+            @Nullable String zone,
+            ScheduledExecutorService loop) {
+        this.homes = homes;
+        this.carrier = carrier;
+        this.loop = loop;
+        nodes = new InboxChoice(zone, new SplittableRandom());
+        queue = new InboxQueue(policy, nodes, attempt -> loop.execute(() -> send(attempt)), homes::adopt);
+    }
+
+    public void learn(List<StoreProtocol.Node> thatStore) {
+        synchronized (homes) {
+            nodes.learn(thatStore);
+            hasNodes = !nodes.isEmpty();
+        }
+    }
+
+    @Override
+    public CompletableFuture<BatchResult> submit(Bytes run, int size, Map<Integer, String> refused) {
+        if (!hasNodes) {
+            return homes.submit(run, size, refused);
+        }
+        Delivery delivery = new Delivery(size, refused);
+        Split whole = new Split(run, delivery, UNDIVIDED, null);
+        synchronized (homes) {
+            if (closed || whole.shares() == 0) {
+                delivery.refuse(Setback.CLOSED);
+            } else {
+                queue.add(whole, Loops.nowMs());
+                keepBeating();
+            }
+        }
+        return delivery.done;
+    }
+
+    @Override
+    public void close() {
+        synchronized (homes) {
+            closed = true;
+            queue.giveUpOnOlder(Long.MAX_VALUE, Setback.CLOSED);
+            homes.close();
+        }
+    }
+
+    private void keepBeating() {
+        if (!beating && !queue.isIdle()) {
+            beating = true;
+            loop.schedule(TaskLoop.guarded(this::onBeat), InboxQueue.GATHER_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void onBeat() {
+        synchronized (homes) {
+            beating = false;
+            try {
+                queue.advance(Loops.nowMs());
+            } finally {
+                keepBeating();
+            }
+        }
+    }
+
+    private void send(Attempt attempt) {
+        carrier.carry(attempt.pick().address(), List.of(attempt.run()))
+                .get(0)
+                .whenComplete((verdicts, failure) -> loop.execute(() -> land(attempt, verdicts, failure)));
+    }
+
+    private void land(Attempt attempt, Verdicts verdicts, @Nullable Throwable failure) {
+        synchronized (homes) {
+            if (failure == null) {
+                queue.answered(attempt, verdicts, Loops.nowMs());
+            } else {
+                queue.failed(attempt, Setback.of(Failures.of(failure)), false, Loops.nowMs());
+            }
+        }
+    }
+}
