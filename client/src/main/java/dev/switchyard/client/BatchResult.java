@@ -45,6 +45,7 @@ public interface BatchResult {
     default SendResult get(int event) {
         Verdict verdict = verdict(event);
         Instant loggedAt = verdict == Verdict.ACCEPTED ? Instant.ofEpochSecond(loggedAtS(event)) : null;
-        return new SendResult(verdict, loggedAt, wasInDoubt(event), problem(event), mayHaveCounted(event));
+        Instant loggedBy = verdict == Verdict.STORED ? Instant.ofEpochSecond(loggedAtS(event)) : null;
+        return new SendResult(verdict, loggedAt, wasInDoubt(event), problem(event), mayHaveCounted(event), loggedBy);
     }
 }

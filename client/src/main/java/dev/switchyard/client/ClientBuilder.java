@@ -5,15 +5,14 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.routing.Carrier;
 import dev.switchyard.routing.EventRouter;
 import dev.switchyard.routing.GridRoute;
+import dev.switchyard.routing.InboxRouter;
 import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.routing.Layout;
-import dev.switchyard.routing.InboxRouter;
-import dev.switchyard.routing.Router;
-import dev.switchyard.routing.StoreProtocol;
-import java.util.concurrent.ScheduledExecutorService;
 import dev.switchyard.routing.LeaderDirectory;
+import dev.switchyard.routing.Router;
 import dev.switchyard.routing.RoutingPolicy;
 import dev.switchyard.routing.RpcCarrier;
+import dev.switchyard.routing.StoreProtocol;
 import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.Rpc;
@@ -28,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -190,7 +190,9 @@ public final class ClientBuilder {
             if (!waitForStalledLogs) {
                 router.shedStalledWhen(budget::isAwaited);
             }
-            Router front = storedAcks && !backfill ? storing(router, rpc, policy, network.loops().next()) : router;
+            Router front = storedAcks && !backfill
+                    ? storing(router, rpc, policy, network.loops().next())
+                    : router;
             return new RoutingClient(front, budget, giveUpAfter, disconnect);
         } catch (RuntimeException e) {
             disconnect.run();

@@ -52,7 +52,11 @@ final class InboxFinder {
     }
 
     private CompletableFuture<Void> ask(String address) {
-        return rpc.call(address, StoreProtocol.NODES, TIMEOUT, IngestProtocol.start().bytes())
+        return rpc.call(
+                        address,
+                        StoreProtocol.NODES,
+                        TIMEOUT,
+                        IngestProtocol.start().bytes())
                 .thenAccept(reply -> heard(StoreProtocol.Nodes.decode(reply).nodes()))
                 .handle((done, failure) -> {
                     String next = failure == null ? address : anyAddress();
@@ -72,7 +76,12 @@ final class InboxFinder {
             LOG.warn(
                     "No node is in the zone '{}', so this client uses all alike. The cluster's zones: {}",
                     zone,
-                    told.stream().map(Node::zone).filter(Objects::nonNull).distinct().sorted().toList());
+                    told.stream()
+                            .map(Node::zone)
+                            .filter(Objects::nonNull)
+                            .distinct()
+                            .sorted()
+                            .toList());
         }
     }
 

@@ -22,7 +22,12 @@ public record SendResult(
         boolean mayHaveCounted,
         @Nullable Instant loggedBy) {
 
-    public SendResult(Verdict verdict, @Nullable Instant loggedAt, boolean wasInDoubt, @Nullable String problem, boolean mayHaveCounted) {
+    public SendResult(
+            Verdict verdict,
+            @Nullable Instant loggedAt,
+            boolean wasInDoubt,
+            @Nullable String problem,
+            boolean mayHaveCounted) {
         this(verdict, loggedAt, wasInDoubt, problem, mayHaveCounted, null);
     }
 

@@ -85,7 +85,9 @@ final class InboxChoice {
     void learn(List<Node> nodes) {
         Map<Node, Candidate> now = new HashMap<>();
         for (Node node : nodes) {
-            now.put(node, Objects.requireNonNullElseGet(known.get(node), () -> new Candidate(node, random.nextDouble())));
+            now.put(
+                    node,
+                    Objects.requireNonNullElseGet(known.get(node), () -> new Candidate(node, random.nextDouble())));
         }
         known = now;
         select();

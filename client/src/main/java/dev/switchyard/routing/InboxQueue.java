@@ -141,7 +141,9 @@ final class InboxQueue {
             parcel.chunk.inDoubt |= setback.kind() == Setback.Kind.IN_DOUBT;
             if (parcel.awaited.isEmpty()) {
                 sendOrTakeHome(
-                        parcel, parcel.tried.size() < MOST_NODES_TRIED ? nodes.instead(parcel.tried, nowMs) : null, nowMs);
+                        parcel,
+                        parcel.tried.size() < MOST_NODES_TRIED ? nodes.instead(parcel.tried, nowMs) : null,
+                        nowMs);
             }
         }
     }

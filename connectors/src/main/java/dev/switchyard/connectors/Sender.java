@@ -23,23 +23,22 @@ public final class Sender implements AutoCloseable {
     private final SwitchyardClient client;
     private final InvalidReports reports;
 
-    public Sender(Connection cluster, Duration giveUpAfter, boolean backfill) {
+    public Sender(Connection cluster, Duration giveUpAfter, SendOptions options) {
         ClusterApi api = cluster.api().withPatience(Duration.ZERO);
         reports = new InvalidReports(
                 (events, dropped) -> api.post("/v1/refused-events?dropped=" + dropped, events, Object.class));
-        client = connect(cluster, giveUpAfter, backfill);
+        client = connect(cluster, giveUpAfter, options);
     }
 
-    private static SwitchyardClient connect(Connection cluster, Duration giveUpAfter, boolean backfill) {
+    private static SwitchyardClient connect(Connection cluster, Duration giveUpAfter, SendOptions options) {
         Outage outage = new Outage("the cluster");
         while (true) {
             try {
-                SwitchyardClient client = SwitchyardClient.builder()
+                SwitchyardClient client = options.applyTo(SwitchyardClient.builder())
                         .endpoints(cluster.endpoint())
                         .memoryBytes(MEMORY_BYTES)
                         .giveUpAfter(giveUpAfter)
                         .waitForStalledLogs(true)
-                        .backfill(backfill)
                         .connect();
                 outage.end();
                 return client;

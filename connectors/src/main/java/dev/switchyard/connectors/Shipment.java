@@ -73,6 +73,7 @@ public final class Shipment {
         int unknown = result.count(Verdict.UNKNOWN);
         Tally tally = new Tally(
                 result.count(Verdict.ACCEPTED),
+                result.count(Verdict.STORED),
                 result.count(Verdict.DUPLICATE),
                 IntStream.range(0, result.size())
                         .filter(event -> result.verdict(event) == Verdict.DUPLICATE && result.wasInDoubt(event))

@@ -14,6 +14,7 @@ import dev.switchyard.load.verify.EventCounts;
 import dev.switchyard.load.verify.Rules;
 import dev.switchyard.load.verify.Verifier;
 import dev.switchyard.load.verify.WindowProgress;
+import dev.switchyard.protocol.Acks;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -82,12 +83,12 @@ public final class Load implements AutoCloseable {
         patrol = new Patrol(settings, verifier, reader);
         TenantRouter router = plan.routed ? new TenantRouter(endpoints) : null;
         sender = plan.via == LoadPlan.Via.CLIENT
-                ? new ClientSender(endpoints, population, plan.eventsPerS == 0)
+                ? new ClientSender(endpoints, population, plan.eventsPerS == 0, plan.acks, plan.zone)
                 : new HttpSender(
                         endpoints,
                         population,
                         router,
-                        plan.acks == LoadPlan.Acks.STORED,
+                        plan.acks == Acks.STORED,
                         plan.choosing,
                         plan.isNear,
                         plan.connections(),

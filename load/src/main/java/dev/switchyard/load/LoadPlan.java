@@ -3,11 +3,13 @@ package dev.switchyard.load;
 import dev.switchyard.load.generate.Pacer;
 import dev.switchyard.load.generate.Shape;
 import dev.switchyard.load.send.Choosing;
+import dev.switchyard.protocol.Acks;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** How a load is sent and checked. By default: the standard shape, flat out, through the Java client. */
 public final class LoadPlan {
@@ -18,6 +20,10 @@ public final class LoadPlan {
     final Map<String, BigDecimal> scales = new ConcurrentHashMap<>();
     Via via = Via.CLIENT;
     Acks acks = Acks.JUDGED;
+
+    @Nullable
+    String zone;
+
     boolean routed;
     Choosing choosing = Choosing.OFF;
     IntPredicate isNear = node -> true;
@@ -37,11 +43,6 @@ public final class LoadPlan {
         HTTP
     }
 
-    public enum Acks {
-        JUDGED,
-        STORED
-    }
-
     public LoadPlan(Shape shape) {
         this.shape = shape;
     }
@@ -51,9 +52,7 @@ public final class LoadPlan {
         return this;
     }
 
-    /** Call it after {@link #via}. */
     public LoadPlan acks(Acks wanted) {
-        Shape.require(wanted == Acks.JUDGED || via == Via.HTTP, "--acks stored needs --via http");
         acks = wanted;
         return this;
     }
@@ -73,6 +72,12 @@ public final class LoadPlan {
     public LoadPlan choose(Choosing when, IntPredicate near) {
         choosing = when;
         isNear = near;
+        return this;
+    }
+
+    /** The zone whose inboxes the Java client prefers. */
+    public LoadPlan zone(@Nullable String name) {
+        zone = name;
         return this;
     }
 

@@ -35,6 +35,7 @@ import dev.switchyard.server.control.Vitals;
 import dev.switchyard.server.http.HttpLimits;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.http.SenderLoops;
+import dev.switchyard.server.inbox.ClientStores;
 import dev.switchyard.server.inbox.Deliveries;
 import dev.switchyard.server.inbox.InboxService;
 import dev.switchyard.server.inbox.StoringGateway;
@@ -302,6 +303,7 @@ public final class Node implements AutoCloseable {
                 clientNetwork.loops(), ingest::admits, Ingest.MAX_REQUEST_BYTES, tls == null ? null : tls.server()));
         clientPort.requireVersion(control::knownVersion);
         ingest.serve(clientReach.counting(clientPort), peerPort);
+        new ClientStores(inboxes, control).serve(clientReach.counting(clientPort), turnstile, senders.first());
         toHomes.complete(ingest.serveDeliveries(peerPort, metrics.counting(partitions::deliver)));
         ingest.giveUpSoonWhen(host::isCutOff);
         watcher.every(250, new DeclaredDoubt(config, control, ledger, wall)::recordSoon);

@@ -39,7 +39,8 @@ record ClientWay(SwitchyardClient client, History history) implements Sender.Way
     }
 
     private static Attempt attempt(Event event, SendResult result) {
-        Instant loggedAt = Objects.requireNonNullElse(result.loggedAt(), Instant.EPOCH);
+        Instant loggedAt = Objects.requireNonNullElse(
+                result.loggedAt(), Objects.requireNonNullElse(result.loggedBy(), Instant.EPOCH));
         return new Attempt(
                 event, result.verdict(), loggedAt.getEpochSecond(), result.wasInDoubt(), result.mayHaveCounted());
     }

@@ -68,7 +68,7 @@ public final class Clients implements AutoCloseable {
         this(endpoints, history, seed, eventsPerS, commands, false);
     }
 
-    /** @param storedAcks whether the senders over HTTP ask for them */
+    /** @param storedAcks whether the senders ask for them */
     public Clients(
             Endpoints endpoints, History history, long seed, int eventsPerS, Commands commands, boolean storedAcks) {
         this.history = history;
@@ -80,6 +80,7 @@ public final class Clients implements AutoCloseable {
                 .urls(endpoints.urls().stream().map(URI::toString).toList())
                 .token(endpoints.token())
                 .ca(endpoints.caFile())
+                .storedAcks(storedAcks)
                 .connect();
         List<ClusterApi> nodes = IntStream.range(0, endpoints.urls().size())
                 .mapToObj(node -> new ClusterApi(endpoints.only(node)))

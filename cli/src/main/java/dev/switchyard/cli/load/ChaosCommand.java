@@ -17,7 +17,7 @@ import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.FirstJob;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
-import dev.switchyard.load.LoadPlan;
+import dev.switchyard.protocol.Acks;
 import dev.switchyard.protocol.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -72,11 +72,8 @@ public final class ChaosCommand implements Subcommand {
             description = "What the operator does; all also breaks jobs and patches them. Default: all.")
     private Clients.Commands commands = Clients.Commands.ALL;
 
-    @Option(
-            names = "--acks",
-            paramLabel = "stored|judged",
-            description = "What senders over HTTP ask for. Default: judged.")
-    private LoadPlan.Acks acks = LoadPlan.Acks.JUDGED;
+    @Option(names = "--acks", paramLabel = "stored|judged", description = "What senders ask for. Default: judged.")
+    private Acks acks = Acks.JUDGED;
 
     @Option(
             names = "--faults",
@@ -142,8 +139,7 @@ public final class ChaosCommand implements Subcommand {
             throw Failure.wrongCall(
                     "--lose-cluster starts clusters of its own, and takes only --seed, --rate, --acks and --port");
         }
-        LostCluster.Result result =
-                new LostCluster(seed, rate, acks == LoadPlan.Acks.STORED, firstPort(), out::note).run();
+        LostCluster.Result result = new LostCluster(seed, rate, acks == Acks.STORED, firstPort(), out::note).run();
         out.result(result, result.describe());
         return result.kept() ? 0 : Failure.REFUSED;
     }
@@ -161,8 +157,7 @@ public final class ChaosCommand implements Subcommand {
 
     private Report observe(Path file) throws IOException, InterruptedException {
         try (History history = new History(file);
-                Clients clients =
-                        new Clients(cluster.endpoint(), history, seed, rate, commands, acks == LoadPlan.Acks.STORED)) {
+                Clients clients = new Clients(cluster.endpoint(), history, seed, rate, commands, acks == Acks.STORED)) {
             Thread.sleep(duration.toMillis());
             finish(clients);
         }
@@ -194,8 +189,8 @@ public final class ChaosCommand implements Subcommand {
                                 .toList())) {
             own.up(spec);
             try (History history = new History(file);
-                    Clients clients = new Clients(
-                            own.nodes.endpoint(), history, seed, rate, commands, acks == LoadPlan.Acks.STORED)) {
+                    Clients clients =
+                            new Clients(own.nodes.endpoint(), history, seed, rate, commands, acks == Acks.STORED)) {
                 Nemesis nemesis = new Nemesis(
                         new LocalMachines(own.nodes, releases), wires, own.nodes.endpoint(), history, clients, seed);
                 nemesis.run(Objects.requireNonNullElse(faults, List.of(Fault.values())), duration, out::note);

@@ -143,6 +143,7 @@ public final class LoadCommand implements Subcommand {
         String name = Objects.requireNonNullElse(
                 prefix, "t" + Long.toString(ThreadLocalRandom.current().nextLong(2_176_782_336L), 36));
         LoadPlan plan = options.plan(shape -> plan(shape.prefix(name))
+                .zone(zone)
                 .choose(choosing, zone == null ? node -> true : new Fleet(cluster.endpoint()).inZone(zone)));
         Fleet fleet = new Fleet(cluster.endpoint());
         ScheduledExecutorService timer = Executors.newScheduledThreadPool(3);

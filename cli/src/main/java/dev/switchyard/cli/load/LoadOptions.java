@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.load.LoadPlan;
 import dev.switchyard.load.generate.Shape;
+import dev.switchyard.protocol.Acks;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,7 +34,7 @@ final class LoadOptions {
             names = "--acks",
             paramLabel = "stored|judged",
             description = "Whether an ack may come once the request is stored. Default: judged.")
-    private LoadPlan.Acks acks = LoadPlan.Acks.JUDGED;
+    private Acks acks = Acks.JUDGED;
 
     @Option(names = "--routed", description = "Route HTTP requests by tenant. It needs the URL of every node.")
     private boolean routed;

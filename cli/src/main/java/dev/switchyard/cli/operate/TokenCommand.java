@@ -8,6 +8,7 @@ import dev.switchyard.core.control.Command.CreateToken;
 import dev.switchyard.core.control.Command.RevokeToken;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.cluster.Tokens;
+import dev.switchyard.protocol.Acks;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,10 @@ import picocli.CommandLine.Parameters;
             TokenCommand.RevokeCommand.class
         })
 public final class TokenCommand extends CommandGroup {
+    private static @Nullable String word(@Nullable Acks acks) {
+        return acks == null ? null : StatusText.word(acks);
+    }
+
     @Command(name = "create", description = "Make a token and print it, this once. The cluster keeps only its hash.")
     static final class CreateCommand extends ClusterCommand {
         @Parameters(paramLabel = "NAME", description = "Names it in the trail, and when it is revoked.")
@@ -40,14 +45,26 @@ public final class TokenCommand extends CommandGroup {
         @Option(names = "--tenant", paramLabel = "TENANT", description = "The only tenant that a reader may see.")
         private @Nullable String tenant;
 
+        @Option(
+                names = "--acks",
+                paramLabel = "stored|judged",
+                description =
+                        "What an ingest token's requests over HTTP get, unless they say ?acks=judged. Default: judged.")
+        private Acks acks = Acks.JUDGED;
+
         private record Result(
-                String name, String role, @Nullable String tenant, String token) {}
+                String name,
+                String role,
+                @Nullable String tenant,
+                @Nullable String acks,
+                String token) {}
 
         @Override
         public Integer call() {
             String token = Founding.newToken();
+            CreateToken create = new CreateToken(name, Tokens.hash(token), role, tenant, acks);
             try {
-                connect().execute(new CreateToken(name, Tokens.hash(token), role, tenant));
+                connect().execute(create);
             } catch (ApiException e) {
                 if (e.outcomeUnknown()) {
                     throw Failure.unknown(e.getMessage() + ". If `token list` shows " + name
@@ -58,14 +75,17 @@ public final class TokenCommand extends CommandGroup {
             if (!out.json()) {
                 out.note("The token " + name + " is shown only now:");
             }
-            return out.result(new Result(name, StatusText.word(role), tenant, token), token);
+            return out.result(new Result(name, StatusText.word(role), tenant, word(create.acks()), token), token);
         }
     }
 
     @Command(name = "list", description = "List the tokens' names and roles.")
     static final class ListCommand extends ClusterCommand {
         private record Entry(
-                String name, String role, @Nullable String tenant) {}
+                String name,
+                String role,
+                @Nullable String tenant,
+                @Nullable String acks) {}
 
         @Override
         public Integer call() {
@@ -74,11 +94,12 @@ public final class TokenCommand extends CommandGroup {
                 throw Failure.refused("this needs an operator's token");
             }
             List<Entry> entries = operator.status().tokens().stream()
-                    .map(grant -> new Entry(grant.name(), StatusText.word(grant.role()), grant.tenant()))
+                    .map(grant ->
+                            new Entry(grant.name(), StatusText.word(grant.role()), grant.tenant(), word(grant.acks())))
                     .sorted(Comparator.comparing(Entry::name))
                     .toList();
-            Table table = new Table("NAME", "ROLE", "TENANT");
-            entries.forEach(entry -> table.row(entry.name(), entry.role(), entry.tenant()));
+            Table table = new Table("NAME", "ROLE", "TENANT", "ACKS");
+            entries.forEach(entry -> table.row(entry.name(), entry.role(), entry.tenant(), entry.acks()));
             return out.result(Map.of("tokens", entries), table.toString());
         }
     }

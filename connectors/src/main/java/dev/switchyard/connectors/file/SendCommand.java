@@ -4,6 +4,7 @@ import dev.switchyard.cli.Connection;
 import dev.switchyard.cli.Failure;
 import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Subcommand;
+import dev.switchyard.connectors.SendOptions;
 import dev.switchyard.connectors.Sender;
 import java.io.IOException;
 import java.nio.file.AccessDeniedException;
@@ -46,8 +47,8 @@ public final class SendCommand implements Subcommand {
             description = "List up to this many refusals. Default: ${DEFAULT-VALUE}.")
     private int show = 100;
 
-    @Option(names = "--backfill", description = "Bill events that are too late, and never counted, as adjustments.")
-    private boolean backfill;
+    @Mixin
+    private SendOptions sending = new SendOptions();
 
     @Mixin
     private Connection cluster = new Connection();
@@ -73,7 +74,7 @@ public final class SendCommand implements Subcommand {
         }
         boolean piped = file.toString().equals("-");
         try (CountingStream in = new CountingStream(piped ? System.in : Files.newInputStream(file));
-                Sender sender = new Sender(cluster, patience, backfill);
+                Sender sender = new Sender(cluster, patience, sending);
                 EventFile events = new EventFile(in, !piped && Files.isRegularFile(file) ? file : null, out::note)) {
             SendReport report = new SendReport(out, show, in::count, piped ? 0 : Files.size(file));
             return report.finish(new FileSender(sender, report, patience).send(events));

@@ -159,7 +159,7 @@ final class Deliveries {
                 .filter(each -> each.verdict() == Verdict.UNKNOWN)
                 .count();
         long moved = receipt.tally().unknown() - unknown;
-        return new Shipment.Receipt(receipt.tally().plus(new Tally(0, 0, 0, 0, moved, -moved)), setbacks);
+        return new Shipment.Receipt(receipt.tally().plus(new Tally(0, 0, 0, 0, 0, moved, -moved)), setbacks);
     }
 
     private static List<DeadLetters.Letter> letters(

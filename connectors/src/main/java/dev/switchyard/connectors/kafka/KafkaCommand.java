@@ -6,6 +6,7 @@ import dev.switchyard.cli.Output;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.connectors.Outage;
+import dev.switchyard.connectors.SendOptions;
 import dev.switchyard.connectors.Sender;
 import dev.switchyard.connectors.Tally;
 import java.io.IOException;
@@ -81,8 +82,8 @@ public final class KafkaCommand implements Callable<Integer> {
             description = "Properties for Kafka's clients, such as TLS and SASL.")
     private @Nullable Path config;
 
-    @Option(names = "--backfill", description = "Bill events that are too late, and never counted, as adjustments.")
-    private boolean backfill;
+    @Mixin
+    private SendOptions sending = new SendOptions();
 
     @Option(
             names = "--accept-gap",
@@ -114,7 +115,7 @@ public final class KafkaCommand implements Callable<Integer> {
             launch.noteOutage();
         }
         // Giving up would gain nothing: the events could only be read and sent again.
-        Sender sender = new Sender(cluster, Sender.NEVER, backfill);
+        Sender sender = new Sender(cluster, Sender.NEVER, sending);
         CompletableFuture<Integer> exitCode = new CompletableFuture<>();
         try {
             KafkaSettings settings =

@@ -83,13 +83,13 @@ class DeliveriesTest {
     @Test
     void aLateEventThatTheClusterCannotListIsRefusedAndAnyOtherUnknownOneIsNot() {
         Shipment.Receipt receipt = Deliveries.refusingUnlisted(new Shipment.Receipt(
-                new Tally(0, 0, 0, 0, 0, 2),
+                new Tally(0, 0, 0, 0, 0, 0, 2),
                 List.of(
                         new Setback(0, Verdict.UNKNOWN, Verdicts.LATE_LIST_FULL, false),
                         new Setback(1, Verdict.UNKNOWN, "no leader", false))));
 
         assertThat(receipt.setbacks()).map(Setback::reason).containsExactly("too_late", "unknown");
-        assertThat(receipt.tally()).isEqualTo(new Tally(0, 0, 0, 0, 1, 1));
+        assertThat(receipt.tally()).isEqualTo(new Tally(0, 0, 0, 0, 0, 1, 1));
     }
 
     @Test

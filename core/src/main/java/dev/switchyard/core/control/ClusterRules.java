@@ -197,7 +197,7 @@ final class ClusterRules {
     }
 
     private Outcome createToken(Command.CreateToken create) {
-        Grant grant = new Grant(create.name(), create.role(), create.tenant());
+        Grant grant = new Grant(create.name(), create.role(), create.tenant(), create.acks());
         Map<String, Grant> tokens = new TreeMap<>(state.config.tokens());
         if (!grant.equals(tokens.get(create.sha256()))) {
             Refusal.unless(
@@ -208,7 +208,8 @@ final class ClusterRules {
             tokens.put(create.sha256(), grant);
             state.config = state.config.withTokens(tokens);
             String scope = grant.tenant() == null ? "" : " for tenant " + grant.tenant();
-            state.note(actor, "token_create", grant.name() + " (" + grant.role() + scope + ")", null);
+            String acks = grant.acks() == null ? "" : " with stored acks";
+            state.note(actor, "token_create", grant.name() + " (" + grant.role() + scope + acks + ")", null);
         }
         return Outcome.done("the token " + grant.name() + " is valid", grant);
     }

@@ -7,6 +7,7 @@ import dev.switchyard.core.control.cluster.ArchiveUrl;
 import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.LedgerOrder;
+import dev.switchyard.protocol.Acks;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Widths;
 import java.time.Instant;
@@ -253,7 +254,16 @@ public sealed interface Command {
             String name,
             String sha256,
             Grant.Role role,
-            @Nullable String tenant) implements Command {}
+            @Nullable String tenant,
+            @Nullable Acks acks) implements Command {
+        public CreateToken {
+            acks = acks == Acks.JUDGED ? null : acks;
+        }
+
+        public CreateToken(String name, String sha256, Grant.Role role, @Nullable String tenant) {
+            this(name, sha256, role, tenant, null);
+        }
+    }
 
     record RevokeToken(String name) implements Command {}
 

@@ -94,6 +94,9 @@ public final class CommandCheck {
                             || (create.role() == Grant.Role.READ
                                     && !create.tenant().isEmpty()),
                     "only a read token can be tied to a tenant, whose name cannot be empty");
+            Refusal.unless(
+                    create.acks() == null || create.role() == Grant.Role.INGEST,
+                    "only an ingest token can ask for stored acks");
         } else if (command instanceof Command.RevokeToken revoke) {
             name("token", revoke.name());
             // Control's log would keep it, in the refusal.

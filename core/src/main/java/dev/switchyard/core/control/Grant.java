@@ -1,5 +1,6 @@
 package dev.switchyard.core.control;
 
+import dev.switchyard.protocol.Acks;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,8 +8,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param name the token's name, for the audit trail
  * @param tenant for a reader, the only tenant that it may see; null for all
+ * @param acks what its events over HTTP get unless the request says; null for judged, so that release 0.6 can read it
  */
-public record Grant(String name, Role role, @Nullable String tenant) {
+public record Grant(
+        String name,
+        Role role,
+        @Nullable String tenant,
+        @Nullable Acks acks) {
+    public Grant(String name, Role role, @Nullable String tenant) {
+        this(name, role, tenant, null);
+    }
+
     public enum Role {
         INGEST,
         READ,

@@ -7,8 +7,10 @@ import dev.switchyard.client.api.Endpoints;
 import dev.switchyard.load.generate.Batch;
 import dev.switchyard.load.generate.Population;
 import dev.switchyard.load.generate.Shape;
+import dev.switchyard.protocol.Acks;
 import java.time.Duration;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Sends through the Java client. */
 public final class ClientSender implements Sender {
@@ -18,12 +20,16 @@ public final class ClientSender implements Sender {
     private final SwitchyardClient client;
     private final ThreadLocal<Function<Batch, EventBatch>> writers;
 
-    public ClientSender(Endpoints endpoints, Population population, boolean flatOut) {
+    public ClientSender(Endpoints endpoints, Population population, boolean flatOut, Acks acks, @Nullable String zone) {
         NameTable.OfLoad names = new NameTable.OfLoad(population);
         writers = ThreadLocal.withInitial(() -> population.fields() == Shape.Fields.BARE
                 ? new BinaryEventWriter(names)::write
                 : new UsageEventWriter(population)::write);
-        ClientBuilder builder = SwitchyardClient.builder().endpoints(endpoints).giveUpAfter(Duration.ofDays(1));
+        ClientBuilder builder = SwitchyardClient.builder()
+                .endpoints(endpoints)
+                .giveUpAfter(Duration.ofDays(1))
+                .storedAcks(acks == Acks.STORED)
+                .zone(zone);
         client = (flatOut ? builder.memoryBytes(FLAT_OUT_BYTES) : builder).connect();
     }
 

@@ -3,8 +3,8 @@ package dev.switchyard.server.inbox;
 import dev.switchyard.core.inbox.Receipt;
 import dev.switchyard.core.timeline.Floors;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.ClusterVersion;
+import dev.switchyard.protocol.EventReader;
 import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
@@ -41,8 +41,10 @@ public final class ClientStores {
     /** @param loop for requests that have waited for their turn */
     public void serve(RpcRegistry clientPort, Turnstile turnstile, Executor loop) {
         PartitionIngress inTurn = new ClientTurns(turnstile, (anyLog, events) -> store(events), loop);
-        clientPort.register(StoreProtocol.STORE, request -> inTurn.submit(0, onlyRun(request))
-                .thenApply(verdicts -> new Answers(List.of(Optional.of(verdicts)), 0, false).encode()));
+        clientPort.register(
+                StoreProtocol.STORE,
+                request -> inTurn.submit(0, onlyRun(request))
+                        .thenApply(verdicts -> new Answers(List.of(Optional.of(verdicts)), 0, false).encode()));
         clientPort.register(StoreProtocol.NODES, request -> {
             IngestProtocol.open(request);
             return CompletableFuture.completedFuture(nodes().encode());

@@ -76,11 +76,11 @@ final class CommandDesk {
                 ? null
                 : CommandCheck.invalid(request.command(), state.settings);
         Open again = open.get(request.id());
+        String tooNew = invalid == null ? whyAheadOfCluster(request.command()) : null;
         if (invalid != null) {
             reply.accept(invalid);
-        } else if (isAheadOfCluster(request.command())) {
-            reply.accept(
-                    Outcome.refused("only a level may have 'otherwise' until you run `switchyard upgrade finalize`"));
+        } else if (tooNew != null) {
+            reply.accept(Outcome.refused(tooNew + " until you run `switchyard upgrade finalize`"));
         } else if (again != null) {
             again.reply = again.reply.andThen(reply);
         } else if (open.size() >= MAX_OPEN && state.answer(request.id()) == null) {
@@ -94,13 +94,19 @@ final class CommandDesk {
         }
     }
 
-    /** Until then, a node may step back to a release whose worker could not load the build. */
-    private boolean isAheadOfCluster(Command command) {
+    /** Why it must wait for version 3, or null. Until then, a node may step back to a release that could not read or run it. */
+    private @Nullable String whyAheadOfCluster(Command command) {
+        if (state.timeline().routing().clusterVersion() >= ClusterVersion.THIRD) {
+            return null;
+        }
+        if (command instanceof Command.CreateToken create && create.acks() != null) {
+            return "no token can ask for stored acks";
+        }
         boolean needsThird = command instanceof Command.Deploy deploy
                 ? MeterDefinitions.needThirdVersion(deploy.jarSha256(), deploy.settings())
                 : command instanceof Command.Patch patch
                         && MeterDefinitions.needThirdVersion(patch.jarSha256(), patch.settings());
-        return needsThird && state.timeline().routing().clusterVersion() < ClusterVersion.THIRD;
+        return needsThird ? "only a level may have 'otherwise'" : null;
     }
 
     void applied(Change.Order order, long nowMs) {

@@ -80,7 +80,7 @@ public final class EventsRoute {
 
     public Route route() {
         return Route.post(Route.EVENTS_PATH, Access.INGEST, this::post)
-                .withQuery("backfill")
+                .withQuery("backfill", "acks")
                 .withBody(EventBody.MAX_BYTES, bodies);
     }
 
@@ -158,7 +158,7 @@ public final class EventsRoute {
 
     private CompletableFuture<Response> submit(Request request, Bytes body, Encoder run, AckClock clock) {
         boolean backfill = request.flag("backfill");
-        boolean stores = Preferences.respondAsync(request.headers());
+        boolean stores = Preferences.wantsStored(request);
         PieceTable table = backfill ? null : pieces.current();
         DecodedEvents events = EventBody.decode(request.headers(), body, run, table);
         VerdictWriter writer = new VerdictWriter(texts, events.count(), events.problems(), metrics, bodies.bytes());
