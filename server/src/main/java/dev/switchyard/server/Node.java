@@ -303,7 +303,7 @@ public final class Node implements AutoCloseable {
                 clientNetwork.loops(), ingest::admits, Ingest.MAX_REQUEST_BYTES, tls == null ? null : tls.server()));
         clientPort.requireVersion(control::knownVersion);
         ingest.serve(clientReach.counting(clientPort), peerPort);
-        new ClientStores(inboxes, control).serve(clientReach.counting(clientPort), turnstile, senders.first());
+        new ClientStores(inboxes, control, metrics).serve(clientReach.counting(clientPort), turnstile, senders.first());
         toHomes.complete(ingest.serveDeliveries(peerPort, metrics.counting(partitions::deliver)));
         ingest.giveUpSoonWhen(host::isCutOff);
         watcher.every(250, new DeclaredDoubt(config, control, ledger, wall)::recordSoon);

@@ -16,6 +16,7 @@ import dev.switchyard.routing.Run;
 import dev.switchyard.routing.StoreProtocol;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.ingest.ClientCheck;
+import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.server.overload.ClientTurns;
 import dev.switchyard.server.overload.Turnstile;
 import dev.switchyard.transport.RpcRegistry;
@@ -31,9 +32,11 @@ import java.util.concurrent.Executor;
 public final class ClientStores {
     private final InboxService inboxes;
     private final ClusterLink link;
+    private final NodeMetrics metrics;
     private final ClientCheck check = new ClientCheck();
 
-    public ClientStores(InboxService inboxes, ClusterLink link) {
+    public ClientStores(InboxService inboxes, ClusterLink link, NodeMetrics metrics) {
+        this.metrics = metrics;
         this.inboxes = inboxes;
         this.link = link;
     }
@@ -82,6 +85,7 @@ public final class ClientStores {
         if (receipt.stored().isEmpty() && hasTimely(passed.run())) {
             return Verdicts.of(Outcome.NO_ROOM);
         }
+        metrics.countStoredForClient(receipt.stored().cardinality());
         byte[] codes = new byte[passed.of()];
         int place = -1;
         for (int valid = 0, count = passed.places().cardinality(); valid < count; valid++) {

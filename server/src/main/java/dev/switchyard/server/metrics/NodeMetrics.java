@@ -38,6 +38,8 @@ public final class NodeMetrics {
             byVerdict("switchyard_events_total", "Events that this node judged, from either interface.");
     private final List<CounterDataPoint> httpEvents =
             byVerdict("switchyard_http_events_total", "Events that this node answered for over HTTP.");
+    private final Counter storedForClients =
+            counter("switchyard_client_stored_events_total", "Events that this node's inbox stored for Java clients.");
     private final Counter requests =
             counter("switchyard_http_requests_total", "HTTP requests answered.", "route", "status");
     private final Counter unjudged = counter(
@@ -111,6 +113,10 @@ public final class NodeMetrics {
     public void countHttpEvents(int[] counts, int undecodable) {
         add(httpEvents, counts);
         events.get(Verdict.INVALID.code()).inc(undecodable);
+    }
+
+    public void countStoredForClient(int count) {
+        storedForClients.inc(count);
     }
 
     /** This node's metrics, with the cluster's as far as control and the ledger answered. */

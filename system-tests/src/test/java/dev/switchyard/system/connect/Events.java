@@ -28,7 +28,11 @@ final class Events {
 
     /** Waits until the time's window counts all that has been accepted so far. */
     static void awaitCurrent(TestCluster cluster, Instant time) {
-        Instant now = Instant.now();
+        awaitCurrent(cluster, time, Instant.now());
+    }
+
+    /** Until the window counts all that was logged by {@code now}. */
+    static void awaitCurrent(TestCluster cluster, Instant time, Instant now) {
         var api = cluster.api();
         TestCluster.await("the window is current", () -> {
             var state = api.window(window(time), "-", Duration.ofSeconds(5)).state();

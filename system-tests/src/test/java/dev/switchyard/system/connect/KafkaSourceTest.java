@@ -43,6 +43,8 @@ class KafkaSourceTest {
     @RegisterExtension
     static final Children CHILDREN = new Children();
 
+    private static final String STORED = "switchyard_client_stored_events_total";
+
     private static Broker broker;
     private static KafkaProducer<byte[], byte[]> producer;
     private static Path config;
@@ -82,7 +84,7 @@ class KafkaSourceTest {
     @Test
     void totalsAreExactThroughKillsAndRebalances() throws Exception {
         broker.createTopic("busy", 4, Map.of());
-        CompletableFuture<Long> produced = CompletableFuture.supplyAsync(this::produceUntilStopped);
+        CompletableFuture<Long> produced = CompletableFuture.supplyAsync(() -> produceUntilStopped("busy"));
 
         Process first = source("busy");
         awaitProgress("busy", first);
@@ -106,6 +108,44 @@ class KafkaSourceTest {
                 .containsExactly("calls " + count + " " + count * (count - 1) / 2);
         assertThat(broker.read("busy.dead-letters")).isEmpty();
         CLUSTER.local().awaitReady();
+    }
+
+    /** The nodes die together with the source, so some committed offsets are of events that only inboxes have. */
+    @Test
+    void withStoredAcksTotalsAreExactThroughKillsAndRefusedEventsStillBecomeDeadLetters() throws Exception {
+        broker.createTopic("quick", 4, Map.of());
+        Object[] arguments = Stream.concat(Stream.of(sourceArguments("quick")), Stream.of("--acks=stored", "--json"))
+                .toArray();
+        CompletableFuture<Long> produced = CompletableFuture.supplyAsync(() -> produceUntilStopped("quick"));
+
+        Process first = CHILDREN.switchyard(arguments);
+        awaitStoredProgress(first);
+        CLUSTER.local().names().forEach(CLUSTER.local()::kill);
+        Children.kill(first);
+        CLUSTER.local().up();
+        Process second = CHILDREN.switchyard(arguments);
+        awaitStoredProgress(second);
+        CLUSTER.local().kill("node-2");
+        awaitProgress("quick", second);
+        produce(record("quick", Events.json("quick", "calls", "late", time.minusSeconds(3600), 1)));
+        stop.set(true);
+
+        long count = produced.join();
+        TestCluster.await("every record is settled", () -> broker.settled("quick") == count + 1);
+        second.destroy();
+        assertThat(second.waitFor()).isZero();
+        assertThat(CHILDREN.output(second)).containsPattern("\"stored\" ?: ?[1-9]");
+        Events.awaitCurrent(CLUSTER, time, Instant.now().plusSeconds(2));
+        assertThat(Events.totals(CLUSTER, "quick", time))
+                .containsExactly("calls " + count + " " + count * (count - 1) / 2);
+        assertThat(broker.read("quick.dead-letters"))
+                .map(letter -> headers(letter, "reason", "may_have_counted"))
+                .containsExactly("too_late false");
+    }
+
+    private static void awaitStoredProgress(Process source) {
+        TestCluster.await("the nodes store events", () -> CLUSTER.metric(STORED).sum() > 500);
+        awaitProgress("quick", source);
     }
 
     @Test
@@ -323,11 +363,11 @@ class KafkaSourceTest {
                 .contains("enable.auto.commit=false");
     }
 
-    private long produceUntilStopped() {
+    private long produceUntilStopped(String topic) {
         long count = 0;
         for (; !stop.get(); count++) {
-            byte[] event = Events.json("busy", "calls", count, time, count).getBytes(UTF_8);
-            producer.send(new ProducerRecord<>("busy", (int) (count % 4), null, event));
+            byte[] event = Events.json(topic, "calls", count, time, count).getBytes(UTF_8);
+            producer.send(new ProducerRecord<>(topic, (int) (count % 4), null, event));
             if (count % 20 == 0) {
                 producer.flush();
             }

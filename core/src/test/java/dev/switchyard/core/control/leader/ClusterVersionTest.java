@@ -3,8 +3,11 @@ package dev.switchyard.core.control.leader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.Command;
+import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.protocol.Acks;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Release;
 import java.util.List;
@@ -69,6 +72,24 @@ class ClusterVersionTest {
         assertThat(old.refused(new Command.Deploy("v2", null, settings))).contains("upgrade finalize");
         assertThat(old.refused(new Command.Patch("v1", null, settings, null))).contains("upgrade finalize");
         rig.done(new Command.Deploy("v2", null, settings));
+    }
+
+    @Test
+    void anIngestTokenMayAskForStoredAcksOnlyOnceEveryNodeCanReadThatAndItOutlivesItsLeader() {
+        Rig old = foundedBy(List.of(ClusterVersion.SECOND, ClusterVersion.SECOND, ClusterVersion.SECOND));
+        String hash = Tokens.hash("edge");
+        Command create = new Command.CreateToken("edge", hash, Grant.Role.INGEST, null, Acks.STORED);
+
+        assertThat(old.refused(create)).contains("upgrade finalize");
+        old.done(new Command.CreateToken("edge", hash, Grant.Role.INGEST, null, Acks.JUDGED));
+        assertThat(old.state.config().tokens()).containsEntry(hash, new Grant("edge", Grant.Role.INGEST, null, null));
+
+        assertThat(rig.refused(new Command.CreateToken("edge", hash, Grant.Role.READ, null, Acks.STORED)))
+                .contains("only an ingest token");
+        rig.done(create);
+        rig.failOver();
+        assertThat(rig.state.config().tokens())
+                .containsEntry(hash, new Grant("edge", Grant.Role.INGEST, null, Acks.STORED));
     }
 
     @Test
