@@ -31,6 +31,7 @@ import dev.switchyard.server.audit.RestateRoute;
 import dev.switchyard.server.control.Complainant;
 import dev.switchyard.server.control.ControlPlane;
 import dev.switchyard.server.control.DeclaredDoubt;
+import dev.switchyard.server.control.LoneLeaderWatch;
 import dev.switchyard.server.control.Vitals;
 import dev.switchyard.server.http.HttpLimits;
 import dev.switchyard.server.http.Route;
@@ -195,7 +196,8 @@ public final class Node implements AutoCloseable {
         forwarder.servePeers(peerPort, toPeers);
         ClientReach clientReach = new ClientReach();
         OwnCpu ownCpu = new OwnCpu();
-        keep(new Loop("complaints")).every(1000, () -> {
+        Loop complaints = keep(new Loop("complaints"));
+        complaints.every(1000, () -> {
             if (atThirdVersion.getAsBoolean()) {
                 var now = new Complainant.Circumstances(
                         detours.taken().keySet(),
@@ -278,6 +280,13 @@ public final class Node implements AutoCloseable {
                 .map(Replica::status)
                 .filter(status -> !status.group().isInbox())
                 .toList();
+        LoneLeaderWatch loneLeader =
+                new LoneLeaderWatch(statuses, node -> Complainant.ping(rpc, control.peerAddress(node)));
+        complaints.every(1000, () -> {
+            if (atThirdVersion.getAsBoolean()) {
+                loneLeader.look(complaints::after);
+            }
+        });
         PressureGauge pressure =
                 new PressureGauge(new CoreShortage(), partitions::runsHaveQueued, partitions::ownersLag, Loop::nowMs);
         Turnstile turnstile = new Turnstile(HttpLimits.defaults().bodyRoom(budget) / 2, pressure::pressure);

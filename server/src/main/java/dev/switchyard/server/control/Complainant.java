@@ -12,6 +12,7 @@ import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.transport.GroupCaller;
 import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Rpc;
+import dev.switchyard.transport.detour.Forwarded;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
 public final class Complainant {
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
+    private static final Duration PING_TIMEOUT = Duration.ofSeconds(5);
+
     /** A stall of a fifth of the time leaves a node less than this. */
     private static final double OVERWORKED_CPU = 0.85;
 
@@ -33,6 +36,9 @@ public final class Complainant {
     private final Predicate<String> hasDetour;
     private final CallTails followers = CallTails.ofFollowers();
     private final CallTails leaders = CallTails.ofLeaders();
+
+    /** Apart, since a ping is quicker than any commit, and would make those look late. */
+    private final CallTails pinged = CallTails.ofLeaders();
 
     /**
      * What else there is to tell.
@@ -86,15 +92,25 @@ public final class Complainant {
         return switch (method) {
             case Peers.APPEND -> followers;
             case IngestProtocol.SUBMIT, IngestProtocol.CLIENT_SUBMIT -> leaders;
+            case Forwarded.PING -> pinged;
             default -> null;
         };
+    }
+
+    /** Makes a call only to time it. */
+    public static void ping(Rpc timed, @Nullable String address) {
+        if (address != null) {
+            timed.call(address, Forwarded.PING, PING_TIMEOUT);
+        }
     }
 
     /** Call it once a second, in a cluster whose version has complaints. */
     public void complain(Circumstances now, Supplier<List<Member>> members, GroupCaller caller) {
         long nowMs = Loops.nowMs();
         List<LongWaits> lateFollowers = followers.endSecond(nowMs);
-        List<LongWaits> lateLeaders = leaders.endSecond(nowMs);
+        List<LongWaits> lateToPings = pinged.endSecond(nowMs);
+        List<LongWaits> lateToEvents = leaders.endSecond(nowMs);
+        List<LongWaits> lateLeaders = lateToPings.isEmpty() ? lateToEvents : lateToPings;
         boolean overworked = now.ownCpu >= OVERWORKED_CPU;
         if (lateFollowers.isEmpty()
                 && lateLeaders.isEmpty()

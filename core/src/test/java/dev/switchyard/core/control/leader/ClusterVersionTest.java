@@ -84,7 +84,8 @@ class ClusterVersionTest {
         old.done(new Command.CreateToken("edge", hash, Grant.Role.INGEST, null, Acks.JUDGED));
         assertThat(old.state.config().tokens()).containsEntry(hash, new Grant("edge", Grant.Role.INGEST, null, null));
 
-        assertThat(rig.refused(new Command.CreateToken("edge", hash, Grant.Role.READ, null, Acks.STORED)))
+        assertThat(rig.execute(new Command.CreateToken("edge", hash, Grant.Role.READ, null, Acks.STORED))
+                        .message())
                 .contains("only an ingest token");
         rig.done(create);
         rig.failOver();
