@@ -78,8 +78,20 @@ Most of these were on three nodes, or on cores that other work kept busy. The fi
 | A healthy node behind a cut link was called sick | The node between stuttered, and the waits were charged to the far end. | Calls on a detour are not timed. |
 | `/readyz` flapped when control's leader changed | The new one takes a moment to find the same. | A node keeps its verdict for 6 s. |
 
+## A node that leads every group
+
+It follows nobody, and if only Java clients send, no gateway calls it either. So nobody timed it.
+
+| Option | Against |
+| --- | --- |
+| Java clients report their waits | Any ingest token could then move leaders. There is often only one client, which cannot tell its own pauses from the node's. |
+| Time the heartbeats to control | Two a second meet a stall of 200 ms, for the 150 that count, in one second of ten. |
+| The node notes its own pauses | It would miss lost packets, and needs a second kind of evidence in control. |
+| **Its followers ping it every 40 ms, while its log takes events** | 50 small calls a second, in that one arrangement. Control's rules are as they were. |
+
+`LoneLeaderTest` stutters such a node under a Java client's load, and waits for it to give way.
+
 ## Limits
 
-- The pauses of a node that leads every group go unnoticed if only Java clients send, since those do not report.
 - A stall of under 150 ms is left alone.
 - Senders that keep their connections, with no balancer between, go on using a sick gateway.
