@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where one request's time went. A reply carries it as the W3C's {@code Server-Timing} header:
- * {@code queue;dur=0.0, gateway;dur=4.0, commit;dur=2.0, log;desc=7, node;desc=n3}. Not thread-safe.
+ * {@code queue;dur=0.0, gateway;dur=4.0, commit;dur=2.0, log;desc=7, node;desc=n3, busy;desc=62}. Not thread-safe.
  */
 public final class AckTiming {
     public static final String HEADER = "server-timing";
@@ -13,10 +13,12 @@ public final class AckTiming {
     private static final String DURATION = ";dur=";
     private static final String LOG = "log;desc=";
     private static final String NODE = "node;desc=";
+    private static final String BUSY = "busy;desc=";
 
     private final long[] spentUs = new long[Phase.ALL.size()];
     private int log = NO_LOG;
     private String node = "";
+    private int busyPercent;
 
     public AckTiming add(Phase phase, long us) {
         spentUs[phase.index()] += Math.max(0, us);
@@ -28,6 +30,17 @@ public final class AckTiming {
         log = lastLog;
         node = slowestNode;
         return this;
+    }
+
+    /** @param percent of the answering node's cores */
+    public AckTiming busy(int percent) {
+        busyPercent = percent;
+        return this;
+    }
+
+    /** Zero if the node did not say. */
+    public int busyPercent() {
+        return busyPercent;
     }
 
     public long us(Phase phase) {
@@ -85,6 +98,9 @@ public final class AckTiming {
         if (!node.isEmpty()) {
             text.append(", " + NODE).append(node);
         }
+        if (busyPercent > 0) {
+            text.append(", " + BUSY).append(busyPercent);
+        }
         return text.toString();
     }
 
@@ -106,6 +122,8 @@ public final class AckTiming {
             log = Integer.parseInt(metric.substring(LOG.length()));
         } else if (metric.startsWith(NODE)) {
             node = metric.substring(NODE.length());
+        } else if (metric.startsWith(BUSY)) {
+            busyPercent = Integer.parseInt(metric.substring(BUSY.length()));
         }
         for (Phase phase : Phase.ALL) {
             int end = phase.label().length();

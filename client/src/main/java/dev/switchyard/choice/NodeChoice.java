@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 /**
  * Which node a sender gives its next request, and when it sends a slow one to a second node. It draws two nodes of the
  * sender's zone and takes the quicker, unless one drawn from another zone is clearly quicker still. Always taking the best
- * would have all senders rush at one node. See {@code journal/senders-choose.md}. Any thread may call it.
+ * would have all senders rush at one node. Nodes whose cores are full get {@link Relief}. See {@code journal/senders-choose.md}. Any thread may call it.
  */
 public final class NodeChoice {
     public static final int NONE = -1;
@@ -41,17 +41,24 @@ public final class NodeChoice {
     }
 
     private static final class Node {
+        final int number;
+
         /** Oldest first. */
         final Set<Attempt> open = new LinkedHashSet<>();
 
         double peakNs;
         long peakAtNs;
+
+        Node(int number) {
+            this.number = number;
+        }
     }
 
     private final List<Node> nodes;
     private final int[] near;
     private final int[] far;
     private final RandomGenerator random;
+    private final Relief relief;
     private double medianOwnNs = 1e6;
     /** The 95th percentile of whole requests. */
     private double slowNs = LEAST_HEDGE_NS;
@@ -61,7 +68,8 @@ public final class NodeChoice {
     /** @param isNear which nodes are in the sender's zone. If none is, all count as near. */
     public NodeChoice(int count, IntPredicate isNear, RandomGenerator random) {
         this.random = random;
-        nodes = IntStream.range(0, count).mapToObj(node -> new Node()).toList();
+        relief = new Relief(count, random);
+        nodes = IntStream.range(0, count).mapToObj(Node::new).toList();
         IntPredicate close = IntStream.range(0, count).anyMatch(isNear) ? isNear : node -> true;
         near = IntStream.range(0, count).filter(close).toArray();
         far = IntStream.range(0, count).filter(close.negate()).toArray();
@@ -75,7 +83,8 @@ public final class NodeChoice {
     /** The same, among some of the nodes. It is {@link #NONE} if there are none. */
     public synchronized int choose(IntPredicate among, long nowNs) {
         credit = Math.min(MOST_SAVED_HEDGES * REQUESTS_PER_HEDGE, credit + 1);
-        return quickest(among, nowNs);
+        int chosen = quickest(among.and(relief.draw()), nowNs);
+        return chosen == NONE ? quickest(among, nowNs) : chosen;
     }
 
     /** When to ask {@link #hedge}. If most requests take over 100 ms, the few hedges go to those that are slow among them. */
@@ -107,6 +116,7 @@ public final class NodeChoice {
         double ownNs = Math.max(1e3, tookNs - 1e3 * timing.elsewhereUs());
         medianOwnNs = towards(medianOwnNs, 0.5, ownNs);
         slowNs = towards(slowNs, 1 - 1.0 / REQUESTS_PER_HEDGE, tookNs);
+        relief.heard(attempt.node.number, timing.busyPercent(), nowNs);
         end(attempt, ownNs, nowNs);
     }
 

@@ -11,7 +11,8 @@ class AckTimingTest {
                 .add(Phase.QUEUE, 1_300)
                 .add(Phase.COMMIT, 20_000)
                 .add(Phase.SLOWEST, 9_000)
-                .waitedFor(7, "n3");
+                .waitedFor(7, "n3")
+                .busy(62);
 
         AckTiming heard = AckTiming.parse("cdn;dur=4, read;dur=soon,log;desc=\"x\", " + sent.header() + ",,miss");
 

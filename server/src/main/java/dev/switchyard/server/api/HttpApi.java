@@ -22,6 +22,7 @@ import dev.switchyard.server.ingest.Gateway;
 import dev.switchyard.server.ingest.InvalidEvents;
 import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.server.overload.BusyCores;
 import dev.switchyard.server.overload.Turnstile;
 import dev.switchyard.server.runtime.MemoryBudget;
 import dev.switchyard.server.runtime.Pools;
@@ -74,6 +75,7 @@ public final class HttpApi implements AutoCloseable {
                         node.settings(),
                         node.gateway(),
                         node.turnstile(),
+                        new BusyCores(node.link()::isSaidToStall),
                         node.invalid(),
                         node.metrics(),
                         new NodeNames(node.link()::members),

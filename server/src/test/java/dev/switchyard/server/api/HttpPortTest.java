@@ -81,6 +81,13 @@ class HttpPortTest {
     }
 
     @Test
+    void aNodeThatStallsTellsSendersThatItIsFull() throws IOException {
+        node.stalls = true;
+        assertThat(client.post("/v1/events", EVENT).headers().get("server-timing"))
+                .endsWith(", busy;desc=100");
+    }
+
+    @Test
     void otherCallsAreAnsweredWhileSendersKeepTheIngestThreadsBusy() throws IOException {
         String post = head(POST, "Content-Length: " + EVENT.length()) + EVENT;
         assertThat(client.send(post).read().status()).isEqualTo(200);

@@ -18,6 +18,7 @@ import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ingest.Gateway;
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.server.overload.BusyCores;
 import dev.switchyard.server.overload.Pressure;
 import dev.switchyard.server.overload.Turnstile;
 import dev.switchyard.server.runtime.MemoryBudget;
@@ -52,6 +53,7 @@ final class DummyGateway implements Gateway, AutoCloseable {
                         settings,
                         this,
                         new Turnstile(MOST_BYTES, () -> Pressure.NONE),
+                        new BusyCores(() -> false),
                         (events, dropped) -> CompletableFuture.completedFuture(null),
                         new NodeMetrics(),
                         new NodeNames(List::of),

@@ -18,6 +18,7 @@ import dev.switchyard.server.ingest.Gateway;
 import dev.switchyard.server.ingest.GatewayPieces;
 import dev.switchyard.server.ingest.InvalidEvents;
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.server.overload.BusyCores;
 import dev.switchyard.server.overload.Turnstile;
 import dev.switchyard.server.runtime.MemoryAccount;
 import dev.switchyard.server.runtime.MemoryBudget;
@@ -43,6 +44,7 @@ public final class EventsRoute {
 
     private final Gateway gateway;
     private final Turnstile turnstile;
+    private final BusyCores cores;
     private final InvalidEvents invalid;
     private final NodeMetrics metrics;
     private final NodeNames names;
@@ -56,6 +58,7 @@ public final class EventsRoute {
             Settings settings,
             Gateway gateway,
             Turnstile turnstile,
+            BusyCores cores,
             InvalidEvents invalid,
             NodeMetrics metrics,
             NodeNames names,
@@ -64,6 +67,7 @@ public final class EventsRoute {
             Executor decoders) {
         this.gateway = gateway;
         this.turnstile = turnstile;
+        this.cores = cores;
         this.invalid = invalid;
         this.metrics = metrics;
         this.names = names;
@@ -180,7 +184,7 @@ public final class EventsRoute {
 
     private Response reply(VerdictWriter writer, @Nullable BatchResult judged, AckClock clock) {
         Response verdicts = writer.write(judged);
-        AckTiming timing = clock.stop(judged, names);
+        AckTiming timing = clock.stop(judged, names).busy(cores.percent());
         metrics.observe(timing);
         return verdicts.withHeader(AckTiming.HEADER, timing.header());
     }
