@@ -12,7 +12,6 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clusters are lost, and restored from the state in their archives. See {@link Disasters}. */
 @Timeout(value = 30, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -42,16 +41,11 @@ class DisastersTest {
     @Test
     @Tag("long")
     void everyPromiseOutlastsTheClusterInTwoHundredMore() {
-        assertThat(problemsOf(31, 231))
-                .allMatch(
-                        problem -> problem.startsWith("seed " + SLOW_BACKFILLS + ":")
-                                && problem.contains("waited 120 s for backfills to become adjustments"),
-                        "the open bug below");
+        assertThat(problemsOf(31, 231)).isEmpty();
     }
 
     @Test
     @Tag("long")
-    @ExpectedToFail("backfills are recorded one small step at a time; see journal/bugs/resent-backfills-are-slow.md")
     void aLargeResendBecomesAdjustmentsInTime() {
         assertThat(problemsOf(SLOW_BACKFILLS, SLOW_BACKFILLS + 1)).isEmpty();
     }

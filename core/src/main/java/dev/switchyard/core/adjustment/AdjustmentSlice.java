@@ -37,7 +37,7 @@ public record AdjustmentSlice(
      * @param partition whose backfills they are. Releases up to 0.4 sent their corrections with negative ones.
      * @param from the serial of the first of those entries
      * @param through the serial of the last
-     * @param events which of their events; fewer than all only of a single entry
+     * @param events where they begin in the first entry, and end; inside an entry only if it is the only one
      * @param head the number of the newest, since heads decide who computes a backfill
      * @param builds by version, the build that computed the rows
      * @param track the buckets of those events that it is about

@@ -99,7 +99,7 @@ public record BackfillCursor(long serial, long begun, int events, Map<Integer, B
     }
 
     /** A bucket that has caught up is no longer held. */
-    BackfillCursor after(AdjustmentSlice.Basis step) {
+    public BackfillCursor after(AdjustmentSlice.Basis step) {
         if (step.track().kind() == BackfillTrack.Kind.ALL_BUT) {
             return movedBy(step);
         }

@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record BackfillRun(
         String version, @Nullable Head head, Task task, Checkpoint from, List<Bytes> entries, long mostRowBytes) {
-    /** What a step's rows may add up to. It holds them several times for each window size. */
-    public static final int MAX_ROW_BYTES = 1 << 20;
-
     /** One event cannot be divided. The stock job makes at most 400 KB of one. */
     public static final int MAX_BYTES_OF_ONE_EVENT = 16 << 20;
 
@@ -40,15 +37,7 @@ public record BackfillRun(
      *
      * @param latestS the windows of all the events have opened by then
      */
-    static BackfillRun of(
-            String version,
-            @Nullable Head head,
-            Task task,
-            Routing routing,
-            List<EventBlock> blocks,
-            long latestS,
-            Settings settings,
-            long mostRowBytes) {
+    static List<Bytes> logOf(List<EventBlock> blocks, Routing routing, long latestS, Settings settings) {
         Advance flush = new Advance(
                 0, routing.newestNumber(), List.of(), new long[] {Math.max(0, latestS) + settings.flushS()});
         List<Bytes> entries = new ArrayList<>();
@@ -57,7 +46,10 @@ public record BackfillRun(
             entries.add(new PartitionEntry.Batch(-1, entries.size(), 0, 0, advance, List.of(), block, Backfill.NONE)
                     .encode());
         }
-        return new BackfillRun(
-                version, head, task, new Checkpoint(-1, -1, 0, 0, 0, routing, List.of()), entries, mostRowBytes);
+        return entries;
+    }
+
+    static Checkpoint startOf(Routing routing) {
+        return new Checkpoint(-1, -1, 0, 0, 0, routing, List.of());
     }
 }

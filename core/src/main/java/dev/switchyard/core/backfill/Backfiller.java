@@ -4,11 +4,6 @@ import dev.switchyard.core.adjustment.AdjustmentList;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.adjustment.BackfillTrack;
-import dev.switchyard.core.block.BlockReader;
-import dev.switchyard.core.block.Dictionary;
-import dev.switchyard.core.block.EventBlock;
-import dev.switchyard.core.block.EventRange;
-import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.revision.BackfillStanding;
 import dev.switchyard.core.revision.Head;
@@ -17,7 +12,6 @@ import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,19 +22,18 @@ import java.util.NavigableMap;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes one partition's backfilled events from its log to the ledger, oldest first and a step at a time, while its
- * replica leads. Any step may be lost or repeated: the ledger takes each event's adjustments once. A step has some
- * whole entries, or a part of one whose rows are too many.
+ * replica leads. Any step may be lost or repeated: the ledger takes each event's adjustments once. Workers compute the events in
+ * {@link Portion}s, a few at once, and a {@link BackfillStep} adds those up until {@link Gathering} says that it is due.
  *
  * <p>If a single event cannot be computed, its bucket is held back there, and the others go on. The held bucket is tried again
  * in steps of its own, until it has caught up.
  */
 public final class Backfiller {
-    private static final int STEP_BYTES = 256 * 1024;
-    private static final int STEP_ENTRIES = 1024;
     /** Every step and every read of the cursors carries them. A job that fails for more holds up the whole log. */
     private static final int MOST_HELD = 64;
 
@@ -66,6 +59,12 @@ public final class Backfiller {
          */
         void compute(BackfillRun run, Consumer<List<Commit>> chunks, Consumer<OptionalInt> failed);
 
+        /** Runs a task that may take long, on any thread. */
+        <T> void work(Supplier<T> task, Consumer<T> result, Runnable failed);
+
+        /** Asks for a call of {@link Backfiller#poll}. */
+        void wake();
+
         /** The window's adjusted totals so far, for the tenants and meters of those rows. */
         void totals(Window window, Bytes rows, Consumer<WindowSoFar> totals, Runnable failed);
 
@@ -76,26 +75,17 @@ public final class Backfiller {
         void recorded(BackfillCursor cursor);
     }
 
-    /** In bytes: what one offer holds, and the rows of a step with several events. */
-    public record Limits(int slice, int rows) {
-        public static final Limits USUAL = new Limits(AdjustmentSlice.MAX_BYTES, BackfillRun.MAX_ROW_BYTES);
-    }
-
-    private record Waiting(long serial, long index) {}
-
     /** The buckets that a step is for, and where they stand. */
-    private record Turn(BackfillTrack track, BackfillCursor place, Pace pace) {
+    record Turn(BackfillTrack track, BackfillCursor place, Pace pace) {
         boolean isHeld() {
             return track.kind() == BackfillTrack.Kind.ONLY;
         }
     }
 
-    /** The entries of a step, and how many events it takes from them. */
-    private record Share(Turn turn, long from, long through, EventRange range, int events) {}
-
     private final Settings settings;
     private final int partition;
-    private final Limits limits;
+    private final Supplier<BackfillLimits> limits;
+    private final Gathering gathering = new Gathering();
     private final Host host;
 
     private final Pace usualPace = new Pace();
@@ -109,25 +99,60 @@ public final class Backfiller {
     private boolean informedEarly;
 
     private boolean busy;
+    /** Those of the turn that is under way; null while it ends. */
+    private @Nullable Portions portions;
+    /** What it has gathered and not yet offered. */
+    private @Nullable BackfillStep step;
+
+    private long stepBegunMs;
+    /** Whether a portion is being added to the step, or the step recorded. */
+    private boolean stepping;
     /** Held buckets take turns, from this one on. */
     private int nextHeld;
 
     /** The held buckets in which this leader has seen the job fail. The others may only await a version that is behind. */
     private final Set<Integer> failedIn = new HashSet<>();
 
-    public Backfiller(Settings settings, int partition, Limits limits, Host host) {
+    public Backfiller(Settings settings, int partition, Supplier<BackfillLimits> limits, Host host) {
         this.settings = settings;
         this.partition = partition;
         this.limits = limits;
         this.host = host;
     }
 
-    /** Starts a step if one is due. Call it after each entry, and after {@link Host#recorded}. */
-    public void poll(PartitionState state, long nowMs) {
-        // A node's copy of the timeline can be behind the log of a partition that it has just taken over.
-        if (busy || state.unrecordedBackfills().isEmpty() || host.timeline().timeS() < state.timeS()) {
-            return;
+    /** Whether backfills come so quickly that they gather. Their senders should then not wait for them to show. */
+    public boolean isBulk() {
+        return gathering.isBulk();
+    }
+
+    /**
+     * Somebody waits for the entries through this one, so they gather no longer. Call {@link #poll} afterwards.
+     *
+     * @param urgent whether that is an invoice, which is refused if it waits long
+     */
+    public void await(long serial, boolean urgent) {
+        if (serial > standing.cursor().serial()) {
+            gathering.await(serial, urgent ? Gathering.URGENT_MS : Gathering.PATIENT_MS);
         }
+    }
+
+    /** Starts what is due. Call it after each entry, after {@link Host#recorded}, and a few times a second while it {@link #isBulk}. */
+    public void poll(PartitionState state, long nowMs) {
+        NavigableMap<Long, Long> unrecorded = state.unrecordedBackfills();
+        gathering.advance(nowMs, unrecorded.isEmpty() ? 0 : unrecorded.lastKey());
+        // A node's copy of the timeline can be behind the log of a partition that it has just taken over.
+        if (!unrecorded.isEmpty() && host.timeline().timeS() >= state.timeS()) {
+            if (!busy) {
+                beginTurn(state, nowMs);
+            }
+            if (portions != null) {
+                portions.takeMore(limits.get());
+            }
+        }
+        advance();
+    }
+
+    private void beginTurn(PartitionState state, long nowMs) {
         BackfillCursor cursor = standing.cursor();
         NavigableMap<Long, Long> waiting = state.unrecordedBackfills().tailMap(cursor.serial(), false);
         if (!informed || (informedEarly && !waiting.isEmpty())) {
@@ -135,10 +160,10 @@ public final class Backfiller {
             return;
         }
         if (heldPace.isDue(nowMs, !waiting.isEmpty())) {
-            catchUp(state.unrecordedBackfills().headMap(cursor.newest(), true), nowMs);
+            catchUp(state.unrecordedBackfills(), nowMs);
         }
         if (!busy && !waiting.isEmpty() && usualPace.isDue(nowMs, false)) {
-            start(new Turn(cursor.others(), cursor, usualPace), waiting, nowMs);
+            start(new Turn(cursor.others(), cursor, usualPace), state.unrecordedBackfills(), nowMs);
         }
     }
 
@@ -159,9 +184,10 @@ public final class Backfiller {
         }
     }
 
-    /** Starts a step for the next held bucket that the others have passed, if there is one. */
-    private void catchUp(NavigableMap<Long, Long> passed, long nowMs) {
+    /** Begins a turn for the next held bucket that the others have passed, if there is one. */
+    private void catchUp(NavigableMap<Long, Long> unrecorded, long nowMs) {
         BackfillCursor cursor = standing.cursor();
+        NavigableMap<Long, Long> passed = unrecorded.headMap(cursor.newest(), true);
         List<Integer> inTurn = cursor.held().keySet().stream()
                 .sorted(Comparator.comparing(bucket -> bucket - nextHeld, Integer::compareUnsigned))
                 .toList();
@@ -170,143 +196,139 @@ public final class Backfiller {
             Long next = passed.higherKey(place.serial());
             if (next != null && place.firstEventOf(next) < cursor.passedOf(next).until()) {
                 nextHeld = bucket;
-                start(new Turn(BackfillTrack.only(bucket), place, heldPace), passed.tailMap(next, true), nowMs);
+                start(new Turn(BackfillTrack.only(bucket), place, heldPace), passed, nowMs);
                 return;
             }
         }
     }
 
-    private void start(Turn turn, NavigableMap<Long, Long> waiting, long nowMs) {
+    /** @param entries a view, which gains those that the log takes later */
+    private void start(Turn turn, NavigableMap<Long, Long> entries, long nowMs) {
         busy = true;
         turn.pace.begin(nowMs);
-        // After a failure it narrows down to the event on which the job fails.
-        boolean alone = turn.pace.hasFailed() || turn.place.firstEventOf(waiting.firstKey()) > 0;
-        List<Waiting> entries = waiting.entrySet().stream()
-                .map(each -> new Waiting(each.getKey(), each.getValue()))
-                .takeWhile(each -> each.serial == waiting.firstKey()
-                        || reach(turn, each.serial).isOpen())
-                .limit(alone ? 1 : STEP_ENTRIES)
-                .toList();
-        read(turn, entries, new ArrayList<>());
+        portions = new Portions(settings, partition, host, gathering, turn, standing, entries, this::changed);
     }
 
-    /** A held bucket goes no further than the others have. */
-    private EventRange reach(Turn turn, long entry) {
-        return turn.isHeld() ? standing.cursor().passedOf(entry) : EventRange.ALL;
+    private void changed() {
+        advance();
+        host.wake();
     }
 
-    private void read(Turn turn, List<Waiting> entries, List<EventBlock> blocks) {
-        if (blocks.size() < entries.size()
-                && blocks.stream().mapToInt(EventBlock::bytes).sum() < STEP_BYTES) {
-            host.read(
-                    entries.get(blocks.size()).index,
-                    entry -> {
-                        blocks.add(((PartitionEntry.Batch) PartitionEntry.decode(entry))
-                                .backfill()
-                                .events()
-                                .copy());
-                        read(turn, entries, blocks);
-                    },
-                    () -> fail(turn));
-        } else {
-            begin(turn, entries, blocks);
-        }
-    }
-
-    private void begin(Turn turn, List<Waiting> entries, List<EventBlock> blocks) {
-        long from = entries.get(0).serial;
-        int mostEvents = turn.pace.mostEvents();
-        int firstEvent = turn.place.firstEventOf(from);
-        int until = reach(turn, from).until();
-        int events = Math.min(until, countOf(blocks.get(0))) - firstEvent;
-        int taken = 1;
-        while (taken < blocks.size() && events + countOf(blocks.get(taken)) <= mostEvents) {
-            events += countOf(blocks.get(taken++));
-        }
-        EventRange range = new EventRange(firstEvent, events > mostEvents ? firstEvent + mostEvents : until);
-        BackfillStep step = new BackfillStep(
-                settings,
-                host.timeline().routing(),
-                host.deployed(),
-                host.keptBuilds(),
-                standing,
-                blocks.subList(0, taken),
-                range,
-                turn.track.computed());
-        Share share = new Share(turn, from, entries.get(taken - 1).serial, range, Math.min(events, mostEvents));
-        if (step.awaitsRecompute()) {
-            hold(share, bucketToHold(step, share, OptionalInt.empty()));
-        } else {
-            compute(step, step.parts().iterator(), share, 0);
-        }
-    }
-
-    private static int countOf(EventBlock block) {
-        return new BlockReader(block, Dictionary.empty()).count();
-    }
-
-    /** @param mostBytes the rows of the largest part so far */
-    private void compute(BackfillStep step, Iterator<BackfillStep.Part> parts, Share share, long mostBytes) {
-        if (!step.knowsLevelsOf(host.timeline().routing())) {
-            goOn(share.turn);
+    /** Adds the next portion to the step, records the step, or ends the turn, if any of that is due. */
+    private void advance() {
+        Portions source = portions;
+        if (source == null || stepping) {
             return;
         }
-        if (!parts.hasNext()) {
-            if (mostBytes < limits.rows / 2) {
-                share.turn.pace.grow(share.events);
+        Portion next = source.ready();
+        BackfillStep open = step;
+        if (next != null
+                && next.outcome() == Portion.Outcome.COMPUTED
+                && (open == null || open.takes(next, limits.get()))) {
+            gather(source, open, next);
+        } else if (open != null) {
+            if (next != null || isDue(open, source)) {
+                record(source, open);
             }
-            judge(step, share, step.undecided().entrySet().iterator(), new HashMap<>());
-            return;
+        } else if (next != null) {
+            endTurn(source, () -> uncomputed(source.turn(), next));
+        } else if (source.hasFailed()) {
+            failTurn(source);
+        } else if (source.isExhausted()) {
+            endTurn(source, () -> goOn(source.turn()));
         }
-        BackfillStep.Part part = parts.next();
-        long limitBytes = share.events > 1 ? limits.rows : Long.MAX_VALUE;
-        host.compute(
-                step.run(part, partition, host.newAttempt(), limitBytes),
-                chunks -> {
-                    long bytes = BackfillRun.rowBytes(chunks);
-                    if (bytes > limitBytes) {
-                        share.turn.pace.halve(share.events);
-                        goOn(share.turn);
-                    } else {
-                        chunks.forEach(chunk -> step.add(part, chunk));
-                        compute(step, parts, share, Math.max(mostBytes, bytes));
-                    }
-                },
-                bucket -> uncomputed(step, share, bucket));
     }
 
-    private void uncomputed(BackfillStep step, Share share, OptionalInt named) {
-        failedIn.retainAll(standing.cursor().held().keySet());
-        if (share.turn.isHeld()) {
-            failedIn.addAll(share.turn.track.buckets());
+    /** An epoch may begin a recompute, which mends only the backfills that are recorded by its end. */
+    private boolean isDue(BackfillStep open, Portions source) {
+        return source.turn().isHeld()
+                || source.isStopped()
+                || host.timeline().routing().newestNumber()
+                        != open.premises().routing().newestNumber()
+                || gathering.isStepDue(open.share(), stepBegunMs, source.isExhausted());
+    }
+
+    private void gather(Portions source, @Nullable BackfillStep open, Portion next) {
+        source.remove();
+        stepping = true;
+        stepBegunMs = open == null ? gathering.nowMs() : stepBegunMs;
+        host.work(
+                () -> open == null ? new BackfillStep(settings, next) : open.with(next),
+                more -> {
+                    step = more;
+                    stepping = false;
+                    changed();
+                },
+                () -> failTurn(source));
+    }
+
+    private void record(Portions source, BackfillStep closed) {
+        stepping = true;
+        host.work(
+                closed::undecided,
+                undecided -> judge(source, closed, undecided.entrySet().iterator(), new HashMap<>()),
+                () -> failTurn(source));
+    }
+
+    /** What it has gathered or computed is dropped. The next turn begins once no worker is busy with that. */
+    private void endTurn(Portions source, Runnable then) {
+        portions = null;
+        step = null;
+        stepping = false;
+        source.abandon(then);
+    }
+
+    private void failTurn(Portions source) {
+        endTurn(source, () -> fail(source.turn()));
+    }
+
+    private void uncomputed(Turn turn, Portion portion) {
+        switch (portion.outcome()) {
+            case TOO_LARGE -> {
+                turn.pace.halve(portion.share().events());
+                goOn(turn);
+            }
+            case AWAITS_RECOMPUTE -> hold(turn, portion.share(), bucketToHold(turn, portion.suspect()));
+            case JOB_FAILED -> jobFailed(turn, portion);
+            case COMPUTED, OUTDATED -> goOn(turn);
         }
-        OptionalInt bucket = failedIn.size() < MOST_HELD ? bucketToHold(step, share, named) : OptionalInt.empty();
+    }
+
+    private void jobFailed(Turn turn, Portion portion) {
+        failedIn.retainAll(standing.cursor().held().keySet());
+        if (turn.isHeld()) {
+            failedIn.addAll(turn.track.buckets());
+        }
+        OptionalInt bucket = failedIn.size() < MOST_HELD ? bucketToHold(turn, portion.suspect()) : OptionalInt.empty();
         bucket.ifPresent(failedIn::add);
-        hold(share, bucket);
+        hold(turn, portion.share(), bucket);
     }
 
     /** Empty if it is not known yet, or held already. */
-    private OptionalInt bucketToHold(BackfillStep step, Share share, OptionalInt named) {
-        if (share.turn.isHeld()) {
-            return OptionalInt.empty();
-        }
-        return (share.events == 1 ? IntStream.of(step.bucket()) : named.stream())
-                .filter(bucket -> !standing.cursor().held().containsKey(bucket))
+    private OptionalInt bucketToHold(Turn turn, OptionalInt suspect) {
+        return suspect.stream()
+                .filter(bucket -> !turn.isHeld() && !standing.cursor().held().containsKey(bucket))
                 .findAny();
     }
 
     /** It holds the bucket as soon as that is known, since each try takes long if the job hangs. */
-    private void hold(Share share, OptionalInt bucket) {
-        share.turn.pace.halve(share.events); // The job may be too slow for so many.
-        if (bucket.isPresent()) {
-            offer(
-                    share.turn,
-                    basis(share, BackfillTrack.hold(bucket.getAsInt()), Map.of()),
-                    new AdjustmentList(List.of()),
-                    Bytes.EMPTY);
-        } else {
-            askStanding(share.turn);
+    private void hold(Turn turn, Share share, OptionalInt bucket) {
+        turn.pace.halve(share.events()); // The job may be too slow for so many.
+        if (bucket.isEmpty()) {
+            askStanding(turn);
+            return;
         }
+        AdjustmentSlice.Basis basis = basis(share, standing.heads(), BackfillTrack.hold(bucket.getAsInt()), Map.of());
+        offer(
+                AdjustmentSlice.cut(
+                                basis,
+                                host.newAttempt(),
+                                List.of(),
+                                Bytes.EMPTY,
+                                limits.get().slice())
+                        .iterator(),
+                () -> goOn(turn),
+                () -> fail(turn));
     }
 
     /** A new leader may be failing on events that are recorded, or that another version is now to compute. */
@@ -324,66 +346,93 @@ public final class Backfiller {
                 () -> fail(turn));
     }
 
-    private AdjustmentSlice.Basis basis(Share share, BackfillTrack track, Map<String, String> builds) {
+    private AdjustmentSlice.Basis basis(
+            Share share, List<Head> heads, BackfillTrack track, Map<String, String> builds) {
         return new AdjustmentSlice.Basis(
-                partition, share.from, share.through, share.range, Head.newestNumber(standing.heads()), builds, track);
+                partition, share.from(), share.through(), share.range(), Head.newestNumber(heads), builds, track);
     }
 
     /** Reads the totals that the step's guards need, and then offers it. */
     private void judge(
-            BackfillStep step,
-            Share share,
+            Portions source,
+            BackfillStep closed,
             Iterator<Map.Entry<Window, Bytes>> undecided,
             Map<Window, WindowSoFar> soFar) {
-        if (!undecided.hasNext()) {
-            OptionalInt waiting = step.waitingBucket(soFar);
-            if (waiting.isPresent()) {
-                hold(share, bucketToHold(step, share, waiting));
-                return;
-            }
-            AdjustmentList adjustments = step.finish(soFar);
-            offer(share.turn, basis(share, share.turn.track, step.builds()), adjustments, step.finding());
+        if (undecided.hasNext()) {
+            Map.Entry<Window, Bytes> next = undecided.next();
+            host.totals(
+                    next.getKey(),
+                    next.getValue(),
+                    totals -> {
+                        soFar.put(next.getKey(), totals);
+                        judge(source, closed, undecided, soFar);
+                    },
+                    () -> failTurn(source));
             return;
         }
-        Map.Entry<Window, Bytes> next = undecided.next();
-        host.totals(
-                next.getKey(),
-                next.getValue(),
-                totals -> {
-                    soFar.put(next.getKey(), totals);
-                    judge(step, share, undecided, soFar);
+        Turn turn = source.turn();
+        OptionalInt waiting = closed.waitingBucket(soFar);
+        if (waiting.isPresent()) {
+            endTurn(source, () -> hold(turn, closed.share(), bucketToHold(turn, waiting)));
+            return;
+        }
+        AdjustmentSlice.Basis basis = basis(closed.share(), closed.premises().heads(), turn.track, closed.builds());
+        BackfillStanding expected = new BackfillStanding(
+                standing.cursor().after(basis), closed.premises().heads());
+        long attempt = host.newAttempt();
+        int sliceBytes = limits.get().slice();
+        step = null;
+        host.work(
+                () -> {
+                    AdjustmentList adjustments = closed.finish(soFar);
+                    return AdjustmentSlice.cut(basis, attempt, adjustments, closed.finding(), sliceBytes);
                 },
-                () -> fail(share.turn));
+                slices -> offer(slices.iterator(), () -> stepped(source, expected), () -> failTurn(source)),
+                () -> failTurn(source));
     }
 
-    private void offer(Turn turn, AdjustmentSlice.Basis basis, AdjustmentList adjustments, Bytes finding) {
-        offer(
-                turn,
-                AdjustmentSlice.cut(basis, host.newAttempt(), adjustments, finding, limits.slice)
-                        .iterator());
-    }
-
-    private void offer(Turn turn, Iterator<AdjustmentSlice> slices) {
+    /** @param passed runs once the ledger wants another step than this one, whoever has moved it on */
+    private void offer(Iterator<AdjustmentSlice> slices, Runnable passed, Runnable failed) {
         AdjustmentSlice slice = slices.next();
         host.offer(
                 slice,
                 answer -> {
                     standing = answer;
                     if (!answer.takes(slice.basis())) {
-                        goOn(turn);
+                        passed.run();
                     } else if (slices.hasNext()) {
-                        offer(turn, slices);
+                        offer(slices, passed, failed);
                     } else {
-                        fail(turn);
+                        failed.run();
                     }
                 },
-                () -> fail(turn));
+                failed);
+    }
+
+    /** The ledger cannot see a gap. So the portions ahead are good only if it stands just where this step has ended. */
+    private void stepped(Portions source, BackfillStanding expected) {
+        if (!standing.equals(expected)) {
+            endTurn(source, () -> goOn(source.turn()));
+            return;
+        }
+        if (source.turn().isHeld() || !standing.cursor().held().isEmpty()) {
+            source.stop(); // Held buckets and the others take turns.
+        }
+        stepping = false;
+        source.turn().pace.end(false);
+        announce();
+        advance();
+    }
+
+    private void announce() {
+        gathering.recorded(standing.cursor().serial());
+        host.recorded(standing.cursor());
     }
 
     private void goOn(Turn turn) {
         busy = false;
         turn.pace.end(false);
-        host.recorded(standing.cursor());
+        announce();
     }
 
     private void fail(Turn turn) {

@@ -1,6 +1,6 @@
 package dev.switchyard.core.backfill;
 
-/** How large the next step of some backfills may be, and when it may begin after one has failed. */
+/** How large the next portion of some backfills may be, and when work may begin again after a failure. */
 final class Pace {
     private static final int MOST_EVENTS = 1 << 20;
     private static final long RETRY_MS = 1_000;
@@ -15,11 +15,11 @@ final class Pace {
         return mostEvents;
     }
 
-    void halve(int tooManyEvents) {
-        mostEvents = Math.max(1, tooManyEvents / 2);
+    void halve(long tooManyEvents) {
+        mostEvents = (int) Math.max(1, Math.min(MOST_EVENTS, tooManyEvents / 2));
     }
 
-    void grow(int easyEvents) {
+    void grow(long easyEvents) {
         if (2 * easyEvents > mostEvents) {
             mostEvents = Math.min(MOST_EVENTS, 2 * mostEvents);
         }

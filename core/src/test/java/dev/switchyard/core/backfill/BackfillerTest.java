@@ -72,6 +72,7 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -103,6 +104,7 @@ class BackfillerTest implements Backfiller.Host {
     /** A ledger tells of these once its restore has ended. */
     private final List<Head> inherited = new ArrayList<>();
 
+    private BackfillLimits limits = BackfillLimits.LEAST;
     private Backfiller leader = newLeader();
     private Set<String> deployed = Set.of("v1", "v2");
     /** Their newest builds make no rows. */
@@ -545,7 +547,7 @@ class BackfillerTest implements Backfiller.Host {
     }
 
     private Backfiller newLeader() {
-        return new Backfiller(SETTINGS, 0, Backfiller.Limits.USUAL, this);
+        return new Backfiller(SETTINGS, 0, () -> limits, this);
     }
 
     private boolean isDone() {
@@ -643,6 +645,14 @@ class BackfillerTest implements Backfiller.Host {
     public Set<String> keptBuilds() {
         return Set.of();
     }
+
+    @Override
+    public <T> void work(Supplier<T> task, Consumer<T> result, Runnable failed) {
+        result.accept(task.get());
+    }
+
+    @Override
+    public void wake() {}
 
     @Override
     public long newAttempt() {

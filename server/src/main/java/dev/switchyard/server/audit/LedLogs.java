@@ -20,8 +20,12 @@ public interface LedLogs {
     /** Fails unless the log holds every event from this time on. */
     CompletableFuture<Void> requireLogFrom(int log, long timeS);
 
-    /** Whether the ledger gets, within that time, every backfill that is in the log now; or those of one bucket. */
-    CompletableFuture<Boolean> hasRecorded(int log, OptionalInt bucket, Duration patience);
+    /**
+     * Whether the ledger gets, within that time, every backfill that is in the log now; or those of one bucket.
+     *
+     * @param urgent whether an invoice waits, for which a large backfill gathers no longer
+     */
+    CompletableFuture<Boolean> hasRecorded(int log, OptionalInt bucket, boolean urgent, Duration patience);
 
     /** As of all that the log has applied. */
     CompletableFuture<Widths> widths(int log);

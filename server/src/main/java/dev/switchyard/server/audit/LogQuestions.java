@@ -59,7 +59,7 @@ public final class LogQuestions {
         int count = in.getInt();
         OptionalInt bucket = in.hasMore() ? OptionalInt.of(in.getInt()) : OptionalInt.empty();
         requireLeading(logs, log);
-        return logs.hasRecorded(log, bucket, BackfillBacklog.PATIENCE)
+        return logs.hasRecorded(log, bucket, true, BackfillBacklog.PATIENCE)
                 .thenCombine(logs.due(log, count), (recorded, due) -> recorded && due.dueS() != LogDue.UNKNOWN)
                 .thenCombine(
                         logs.widths(log),
@@ -81,7 +81,7 @@ public final class LogQuestions {
                     }
                     return due;
                 })
-                .thenCompose(due -> logs.hasRecorded(log, OptionalInt.empty(), BackfillBacklog.PATIENCE)
+                .thenCompose(due -> logs.hasRecorded(log, OptionalInt.empty(), false, BackfillBacklog.PATIENCE)
                         .thenCompose(recorded -> recorded
                                 ? CompletableFuture.completedFuture(due)
                                 : logs.waitingBackfills(log).thenApply(due::lacking)))

@@ -32,7 +32,7 @@ record NodeLogs(Partitions partitions, ClusterLink link, ArchiveReplays archive)
     }
 
     @Override
-    public CompletableFuture<Boolean> hasRecorded(int log, OptionalInt bucket, Duration patience) {
+    public CompletableFuture<Boolean> hasRecorded(int log, OptionalInt bucket, boolean urgent, Duration patience) {
         return Past.isUnderWay(link.past())
                 ? CompletableFuture.completedFuture(false)
                 : within(patience, partitions.whenRecorded(log, bucket));

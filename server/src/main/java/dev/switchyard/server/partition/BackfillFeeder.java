@@ -2,6 +2,7 @@ package dev.switchyard.server.partition;
 
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.BackfillCursor;
+import dev.switchyard.core.backfill.BackfillLimits;
 import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
 import dev.switchyard.core.backfill.WaitingBackfills;
@@ -33,6 +34,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,10 +45,15 @@ final class BackfillFeeder implements Backfiller.Host {
 
     private static final String READ = "read";
     private static final String COMPUTE = "compute";
+    private static final String GATHER = "add up";
     private static final String RECORD = "record";
 
     /** Most backfills are recorded sooner, and then no entry needs reading. */
     private static final long LOOK_AFTER_MS = 300;
+
+    private static final long POLL_MS = 100;
+    /** For all the logs that the node leads. */
+    private static final long MEMORY_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
     private record Waiter(long serial, ToLongFunction<BackfillCursor> reached, CompletableFuture<Void> recorded) {}
 
@@ -61,6 +68,7 @@ final class BackfillFeeder implements Backfiller.Host {
     private final WaitingBuckets waitingBuckets;
     private BackfillCursor cursor = BackfillCursor.START;
     private boolean closed;
+    private boolean pollsSoon;
 
     BackfillFeeder(int partition, LocalLog source, Partitions.Shared node, PartitionLeader leader) {
         this.partition = partition;
@@ -70,13 +78,37 @@ final class BackfillFeeder implements Backfiller.Host {
         keptBuildTasks =
                 new KeptBuildTasks(task(COMPUTE), task -> node.failures().ended(task));
         waitingBuckets = new WaitingBuckets(this::read, source.loop());
-        backfiller = new Backfiller(node.settings(), partition, Backfiller.Limits.USUAL, this);
+        backfiller = new Backfiller(
+                node.settings(),
+                partition,
+                () -> BackfillLimits.within(
+                        MEMORY_BYTES / Math.max(1, node.leading().get()),
+                        node.settings().logs()),
+                this);
     }
 
     void poll() {
         if (!closed) {
             backfiller.poll(source.state(), Loop.nowMs());
+            if (backfiller.isBulk() && !pollsSoon) {
+                answerWaiters();
+                pollsSoon = true;
+                source.loop().after(POLL_MS, () -> {
+                    pollsSoon = false;
+                    poll();
+                });
+            }
         }
+    }
+
+    @Override
+    public void wake() {
+        poll();
+    }
+
+    @Override
+    public <T> void work(Supplier<T> task, Consumer<T> result, Runnable failed) {
+        deliver(task(GATHER), CompletableFuture.supplyAsync(task, source.readers()), result, failed);
     }
 
     /** Completes the future once the ledger has every backfill that is in the log now, or only a bucket's. It may never. */
@@ -84,13 +116,15 @@ final class BackfillFeeder implements Backfiller.Host {
         Waiter waiter =
                 await(at -> bucket.isPresent() ? at.of(bucket.getAsInt()).serial() : at.wholeThrough(), recorded);
         if (!recorded.isDone()) {
+            backfiller.await(waiter.serial, true);
+            poll();
             bucket.ifPresent(only -> source.loop().after(LOOK_AFTER_MS, () -> excuse(only, waiter)));
         }
     }
 
-    /** Likewise, for all the buckets that are not held. */
+    /** Likewise, for all the buckets that are not held. A large backfill gathers for longer than a sender can wait, so it waits for none. */
     void whenPassed(CompletableFuture<Void> passed) {
-        await(BackfillCursor::serial, passed);
+        await(at -> backfiller.isBulk() ? Long.MAX_VALUE : at.serial(), passed);
     }
 
     /** Completes the future with where the backfills belong that the ledger may lack. If it cannot read them, it never does. */
@@ -262,7 +296,7 @@ final class BackfillFeeder implements Backfiller.Host {
     }
 
     private void clearFailures() {
-        List.of(READ, COMPUTE, RECORD).forEach(step -> node.failures().ended(task(step)));
+        List.of(READ, COMPUTE, GATHER, RECORD).forEach(step -> node.failures().ended(task(step)));
         stuck.forEach(lane -> node.workers().setStuck(lane, stuckKey(), null));
         stuck.clear();
         keptBuildTasks.endAll();

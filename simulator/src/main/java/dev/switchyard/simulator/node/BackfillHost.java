@@ -2,6 +2,7 @@ package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.BackfillCursor;
+import dev.switchyard.core.backfill.BackfillLimits;
 import dev.switchyard.core.backfill.BackfillRun;
 import dev.switchyard.core.backfill.Backfiller;
 import dev.switchyard.core.backfill.WaitingBackfills;
@@ -25,6 +26,7 @@ import dev.switchyard.protocol.Window;
 import dev.switchyard.server.ledger.TotalsSoFar;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
@@ -32,17 +34,21 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a leading partition's {@link Backfiller}, with workers that may be dead and slices and steps of any size. */
 final class BackfillHost implements Backfiller.Host {
+    /** It divides nearly every entry, and takes a few events for a large backfill. */
+    private static final BackfillLimits TINY = new BackfillLimits(150, 200, 256 * 1024, 32 * 1024, 4);
+
     private final Node node;
     private final World world;
     private final PartitionReplica source;
     private final PartitionState state;
     private final PartitionLeader leader;
     private final Backfiller backfiller;
-    private final List<ComputedPart> parts = new ArrayList<>();
+    private final Set<ComputedPart> parts = new LinkedHashSet<>();
     private BackfillCursor recorded = BackfillCursor.START;
     private boolean over;
 
@@ -52,8 +58,8 @@ final class BackfillHost implements Backfiller.Host {
         this.state = state;
         this.leader = leader;
         world = node.machine.world;
-        Backfiller.Limits limits = world.oneOf(List.of(new Backfiller.Limits(150, 200), Backfiller.Limits.USUAL));
-        backfiller = new Backfiller(node.cluster.charter.settings(), source.log.group.value(), limits, this);
+        BackfillLimits limits = world.oneOf(List.of(TINY, BackfillLimits.LEAST));
+        backfiller = new Backfiller(node.cluster.charter.settings(), source.log.group.value(), () -> limits, this);
     }
 
     void poll() {
@@ -63,8 +69,12 @@ final class BackfillHost implements Backfiller.Host {
     }
 
     /** Says from now on whether the ledger has every backfill that is in the log now, or only a bucket's. */
-    BooleanSupplier areRecorded(OptionalInt bucket) {
+    BooleanSupplier areRecorded(OptionalInt bucket, boolean urgent) {
         NavigableMap<Long, Long> waiting = new TreeMap<>(state.unrecordedBackfills());
+        if (!waiting.isEmpty()) {
+            backfiller.await(waiting.lastKey(), urgent);
+            poll();
+        }
         if (bucket.isEmpty()) {
             return () -> waiting.higherKey(recorded.wholeThrough()) == null;
         }
@@ -85,6 +95,16 @@ final class BackfillHost implements Backfiller.Host {
     /** A step that has begun goes on, as on a node that has not noticed. */
     void close() {
         over = true;
+    }
+
+    @Override
+    public void wake() {
+        poll();
+    }
+
+    @Override
+    public <T> void work(Supplier<T> task, Consumer<T> result, Runnable failed) {
+        node.machine.after(0, () -> result.accept(task.get()));
     }
 
     @Override
@@ -109,7 +129,7 @@ final class BackfillHost implements Backfiller.Host {
 
     @Override
     public void read(long index, Consumer<Bytes> entry, Runnable failed) {
-        parts.clear(); // Each step reads all its entries before it computes.
+
         node.machine.after(world.hopMs(), () -> {
             if (index > source.trimmedIndex()) {
                 entry.accept(source.log.get(index));
@@ -185,7 +205,13 @@ final class BackfillHost implements Backfiller.Host {
 
     @Override
     public void offer(AdjustmentSlice slice, Consumer<BackfillStanding> answer, Runnable failed) {
-        node.cluster.offering.accept(slice, List.copyOf(parts));
+        // Several steps are computed at once. All the rows of this one must be what the builds that it names make.
+        node.cluster.offering.accept(
+                slice,
+                parts.stream()
+                        .filter(part ->
+                                part.build().id().equals(slice.basis().builds().get(part.version())))
+                        .toList());
         node.cluster.askLedger(
                 node.machine,
                 GroupId.LEDGER,

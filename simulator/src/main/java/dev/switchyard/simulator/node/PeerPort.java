@@ -83,8 +83,8 @@ final class PeerPort implements LedLogs {
     }
 
     @Override
-    public CompletableFuture<Boolean> hasRecorded(int log, OptionalInt bucket, Duration patience) {
-        return withBackfills(log, backfills -> within(patience.toMillis(), backfills.areRecorded(bucket)));
+    public CompletableFuture<Boolean> hasRecorded(int log, OptionalInt bucket, boolean urgent, Duration patience) {
+        return withBackfills(log, backfills -> within(patience.toMillis(), backfills.areRecorded(bucket, urgent)));
     }
 
     private CompletableFuture<Boolean> within(long leftMs, BooleanSupplier done) {
