@@ -22,15 +22,14 @@ final class Members {
     private static final int UNSEALED = 409;
     private static final int GONE = 410;
 
-    private static final String DUE = "SELECT DISTINCT " + Sql.WINDOW + """
+    private static final String UNCOPIED = "SELECT " + Sql.WINDOW
+            + " FROM windows LEFT JOIN member_windows USING (window_s, window_start) WHERE sealed AND position IS NULL";
+    private static final String ADJUSTED = "SELECT " + Sql.WINDOW + """
              FROM (
-                SELECT window_s, window_start, 0 AS needed FROM windows WHERE sealed
-                UNION ALL
-                SELECT window_s, window_start, position FROM adjustments WHERE aggregate = 'distinct' AND position <= ?
-            ) AS changed
-            LEFT JOIN member_windows USING (window_s, window_start)
-            WHERE coalesce(position, -1) < needed""";
-
+                SELECT window_s, window_start, max(position) AS needed FROM adjustments
+                WHERE aggregate = 'distinct' AND position <= ? GROUP BY 1, 2
+            ) AS changed LEFT JOIN member_windows USING (window_s, window_start)
+            WHERE coalesce(position, -1) < needed ORDER BY window_s DESC, window_start DESC""";
     private static final String SEALED = "SELECT 1 FROM windows WHERE window_s = ? AND window_start = ? AND sealed";
 
     private static final String TENANTS = """
@@ -55,17 +54,21 @@ final class Members {
     }
 
     /** The members of a window that the cluster no longer has stay as they are, and {@code period_totals} refuses those that are stale. */
-    void storeAll(BackupRecord.Start cluster) {
-        List<Window> due = sql.query(DUE, cluster.adjustedThrough()).stream()
-                .map(Sql::window)
-                .filter(cluster.history().kept()::has)
-                .toList();
+    void storeAll(BackupRecord.Start cluster, Slot slot) {
+        storeEach(sql.query(UNCOPIED), cluster, new Slot(false));
+        storeEach(sql.query(ADJUSTED, cluster.adjustedThrough()), cluster, slot);
+    }
+
+    private void storeEach(List<String> due, BackupRecord.Start cluster, Slot slot) {
         sql.commit();
-        for (Window window : due) {
-            try (SumOnDisk rows = new SumOnDisk()) {
-                store(window, cluster.adjustedThrough(), rows);
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
+        for (String found : due) {
+            Window window = Sql.window(found);
+            if (cluster.history().kept().has(window) && slot.admitsAnother()) {
+                try (SumOnDisk rows = new SumOnDisk()) {
+                    store(window, cluster.adjustedThrough(), rows);
+                } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                }
             }
         }
     }

@@ -62,15 +62,17 @@ final class MergedValues {
         staging = new Staging(sql, "merged", "window_s bigint");
     }
 
-    void storeAll(BackupRecord.Start cluster) {
+    /** The largest windows come first, since invoices are made of those. */
+    void storeAll(BackupRecord.Start cluster, Slot slot) {
         long throughPosition = cluster.adjustedThrough();
         List<String> windows = sql.query("SELECT " + Sql.WINDOW + " || ' ' || max(position) FROM adjustments WHERE "
-                + UNMERGED + " GROUP BY window_s, window_start");
+                + UNMERGED + " GROUP BY window_s, window_start ORDER BY window_s DESC, window_start DESC");
         sql.commit();
         for (String found : windows) {
             Window window = Sql.window(found);
             if (cluster.settings().sealsAtS(window)
-                    <= cluster.history().newest().timeS()) {
+                            <= cluster.history().newest().timeS()
+                    && slot.admitsAnother()) {
                 long position = Long.parseLong(found.substring(found.lastIndexOf(' ') + 1));
                 store(new Due(window, Math.min(position, throughPosition), throughPosition));
             }

@@ -64,8 +64,9 @@ final class Passes {
      *
      * @param cluster read after the first half
      * @param adjustments counts those that were new
+     * @param follows whether more passes will come, which can go on with what takes long
      */
-    boolean copyRest(History before, BackupRecord.Start cluster, LongAdder adjustments) {
+    boolean copyRest(History before, BackupRecord.Start cluster, LongAdder adjustments, boolean follows) {
         Instant logTime = logTime(before);
         long throughPosition = cluster.unfinished().wholeThrough(cluster.adjustedThrough());
         ObstacleSpans obstacles = ObstacleSpans.of(cluster);
@@ -80,8 +81,8 @@ final class Passes {
         }
         boolean whole = throughPosition == cluster.adjustedThrough();
         if (whole) {
-            new MergedValues(api, sql).storeAll(cluster);
-            new Members(api, sql).storeAll(cluster);
+            new MergedValues(api, sql).storeAll(cluster, new Slot(follows));
+            new Members(api, sql).storeAll(cluster, new Slot(follows));
         }
         superseded.review(reviewedPosition != throughPosition);
         reviewedPosition = throughPosition;

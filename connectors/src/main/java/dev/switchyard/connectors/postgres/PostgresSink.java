@@ -103,7 +103,7 @@ final class PostgresSink {
                 if (!isSame(extent, opened)) {
                     return null;
                 }
-                boolean finished = copyRest(passes, before, extent);
+                boolean finished = copyRest(passes, before, extent, follow);
                 databaseOutage.end();
                 clusterOutage.end();
                 if (lacksBackfills) {
@@ -149,9 +149,9 @@ final class PostgresSink {
                         + ". All else is copied, and period_totals answers for the tenants and periods that this does not reach");
     }
 
-    private boolean copyRest(Passes passes, History before, BackupRecord.Start extent) {
+    private boolean copyRest(Passes passes, History before, BackupRecord.Start extent, boolean follow) {
         try {
-            return passes.copyRest(before, extent, adjustments);
+            return passes.copyRest(before, extent, adjustments, follow);
         } catch (ApiException e) {
             if (e.status() != GONE
                     || extent().history().keptFromS().equals(extent.history().keptFromS())) {

@@ -6,6 +6,7 @@ import dev.switchyard.protocol.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /**
  * Numbers and stores adjustments, and keeps each log's {@link BackfillCursor}. All that it knows is in the store, so it takes
@@ -13,9 +14,17 @@ import java.util.Optional;
  */
 public final class AdjustmentBook {
     private final SortedStore store;
+    private final BooleanSupplier keepsFolds;
     private long newest;
 
+    /** It keeps no {@link Folds}. */
     public AdjustmentBook(SortedStore store) {
+        this(store, () -> false);
+    }
+
+    /** @param keepsFolds once true it must stay so, since a fold has to hold every block between its ends */
+    public AdjustmentBook(SortedStore store, BooleanSupplier keepsFolds) {
+        this.keepsFolds = keepsFolds;
         this.store = store;
         newest = AdjustmentKeys.number(store.get(AdjustmentKeys.NEWEST));
     }
@@ -123,6 +132,9 @@ public final class AdjustmentBook {
         store.put(AdjustmentKeys.inBucket(block.bucket(), newest), position);
         store.put(AdjustmentKeys.inWindow(block.window(), block.bucket(), newest), position);
         store.put(AdjustmentKeys.NEWEST, position);
+        if (keepsFolds.getAsBoolean()) {
+            new Folds(store).add(block);
+        }
     }
 
     public AdjustmentView view() {

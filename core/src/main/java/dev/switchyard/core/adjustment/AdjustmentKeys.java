@@ -53,6 +53,11 @@ public final class AdjustmentKeys {
         return key('W', window.sizeS(), bucket, window.startS(), lastPosition);
     }
 
+    /** Holds one of the {@link Folds}. */
+    static byte[] fold(Window window, int bucket, long firstPosition) {
+        return key('f', window.sizeS(), bucket, window.startS(), firstPosition);
+    }
+
     /** Holds an {@linkplain AdjustmentBlock#empty empty block}. */
     static byte[] dropped(Window window, int bucket) {
         return key('E', window.sizeS(), window.startS(), bucket);

@@ -138,6 +138,25 @@ public record AdjustmentView(SortedStore store, long newest) {
         }
     }
 
+    /** Likewise, with {@link Folds} in the place of their blocks. Those are good for nothing but adding their rows. */
+    public void visitFolded(
+            Window first, long afterPosition, long untilS, int bucket, Predicate<AdjustmentBlock> visitor) {
+        if (newest == 0 || first.startS() >= untilS) {
+            return;
+        }
+        byte[][] from = {AdjustmentKeys.inWindow(first, bucket, afterPosition + 1)};
+        boolean[] wanted = {true};
+        Predicate<AdjustmentBlock> each = block -> wanted[0] = visitor.test(block);
+        new Folds(store).visit(first, afterPosition, untilS, bucket, newest, fold -> {
+            visitListed(from[0], AdjustmentKeys.inWindow(fold.window(), bucket, fold.position()), each);
+            from[0] = AdjustmentKeys.inWindow(fold.window(), bucket, fold.lastPosition() + 1);
+            return wanted[0] && each.test(fold);
+        });
+        if (wanted[0]) {
+            visitListed(from[0], AdjustmentKeys.inWindow(new Window(first.sizeS(), untilS), bucket, 0), each);
+        }
+    }
+
     /** Shows the visitor all blocks of the windows from the first until a time, with the {@linkplain AdjustmentBlock#empty empty} ones. */
     public void visitWithEmpty(Window first, long untilS, Consumer<AdjustmentBlock> visitor) {
         Predicate<AdjustmentBlock> each = block -> {

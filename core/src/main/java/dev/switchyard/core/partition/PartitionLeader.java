@@ -43,7 +43,9 @@ public final class PartitionLeader {
 
     private static final int MAX_UNAPPLIED_BATCHES = 64;
     private static final int SPARE_LISTS = 4;
-    private static final int MAX_UNRECORDED_BACKFILLS = 1024;
+    /** Entries. A large backfill gathers up to half as many. */
+    private static final int MAX_UNRECORDED_BACKFILLS = 8 * 1024;
+
     /** With those that only a held bucket has yet to pass. Every bookmark lists them. */
     private static final int MAX_KEPT_BACKFILLS = 16 * 1024;
 

@@ -50,7 +50,7 @@ public final class RevisionBook {
     public RevisionBook(Settings settings, SortedStore store, Ledger ledger) {
         this.settings = settings;
         this.ledger = ledger;
-        adjustments = new AdjustmentBook(store);
+        adjustments = new AdjustmentBook(store, () -> ledger.routing().get().clusterVersion() >= ClusterVersion.THIRD);
         revisions = new Revisions(store);
         drafts = new Drafts(adjustments, revisions, settings.windowsS());
         lateStarts = new LateStarts(settings, store, ledger, revisions, drafts);

@@ -89,6 +89,7 @@ class BackfillerTest implements Backfiller.Host {
     private static final Settings SETTINGS = new Settings(List.of(60L), 900, 0, 2, 1, 1, 20);
     private static final Window WINDOW = Window.containing(60, NOW_S - 5_000);
     private static final int METERS = 20;
+    private static final BackfillLimits BULK_FROM_FOUR = new BackfillLimits(1 << 19, 1 << 20, 1 << 18, 2 << 20, 4);
 
     private Timeline timeline = Timeline.EMPTY
             .withEpoch(Map.of("v1", BucketSet.ALL), Map.of(), SETTINGS)
@@ -110,6 +111,7 @@ class BackfillerTest implements Backfiller.Host {
     /** Their newest builds make no rows. */
     private Set<String> withoutMeters = Set.of();
 
+    private String build = "-b0";
     private long attempts;
     private long nowMs;
     private long recorded;
@@ -377,10 +379,11 @@ class BackfillerTest implements Backfiller.Host {
         assertThat(billed().values()).hasSize(102).containsOnly(1L);
     }
 
-    @RepeatedTest(16)
+    @RepeatedTest(24)
     void eachEventCountsOnceWhileFailuresComeAndGoLeadersOverlapAndOffersAreRepeated(RepetitionInfo repetition) {
         SplittableRandom random = new SplittableRandom(repetition.getCurrentRepetition());
         namesBucket = repetition.getCurrentRepetition() > 10;
+        limits = repetition.getCurrentRepetition() > 16 ? BULK_FROM_FOUR : limits;
         meterCount = 1;
         Map<String, Long> sent = new TreeMap<>();
         Backfiller deposed = leader;
@@ -409,6 +412,128 @@ class BackfillerTest implements Backfiller.Host {
         poisoned.clear();
         runUntil(() -> calls.isEmpty() && isDone());
         assertThat(billed()).isEqualTo(sent);
+    }
+
+    /** An entry every 100 ms, with an event for each of two tenants. */
+    private void pour(int entries) {
+        meterCount = 1;
+        for (int i = 0; i < entries; i++) {
+            backfill(List.of("a", "b"));
+            nowMs += 100;
+            settle();
+        }
+    }
+
+    private void settle() {
+        for (leader.poll(state, nowMs); !calls.isEmpty(); leader.poll(state, nowMs)) {
+            calls.remove().run();
+        }
+    }
+
+    @Test
+    void aLargeBackfillGivesEachRowAFewAdjustmentsAndShowsWholeSoonAfterItEnds() {
+        limits = BULK_FROM_FOUR;
+        pour(700);
+
+        nowMs += 500;
+        settle();
+
+        assertThat(billed()).isEqualTo(Map.of("a", 700L, "b", 700L));
+        assertThat(adjustments()).hasSizeBetween(2 * 3, 2 * 6);
+    }
+
+    @Test
+    void aSingleBackfillShowsAtOnceThoughALargeOneCameBefore() {
+        limits = BULK_FROM_FOUR;
+        pour(50);
+        nowMs += 2_000;
+        settle();
+
+        backfill(List.of("c"));
+        settle();
+
+        assertThat(billed()).containsEntry("c", 1L);
+    }
+
+    @Test
+    void invoicesThatKeepAskingGetALargeBackfillsAdjustmentsWithinASecond() {
+        limits = BULK_FROM_FOUR;
+        pour(50);
+        assertThat(billed().get("a")).isLessThan(5);
+
+        for (int sent = 50; sent < 100; sent++) {
+            leader.await(state.unrecordedBackfills().lastKey(), true);
+            pour(1);
+
+            assertThat(billed().get("a")).isGreaterThan(sent - 10);
+        }
+    }
+
+    @Test
+    void aSinkThatKeepsAskingLeavesALargeBackfillToGather() {
+        limits = BULK_FROM_FOUR;
+        for (int sent = 0; sent < 300; sent++) {
+            pour(1);
+            leader.await(state.unrecordedBackfills().lastKey(), false);
+        }
+
+        assertThat(billed().get("a")).isGreaterThan(190);
+        assertThat(adjustments()).hasSizeLessThan(2 * 8);
+    }
+
+    @Test
+    void eventsFromBeforeAndAfterAPatchOrARetirementAreNeverOneAdjustment() {
+        limits = BULK_FROM_FOUR;
+        pour(30);
+        build = "-b1";
+        pour(30);
+        deployed = Set.of("v2");
+        timeline = timeline.withEpoch(Map.of("v2", BucketSet.ALL), Map.of(), SETTINGS);
+        pour(30);
+        runUntil(this::isDone);
+
+        assertThat(billed()).isEqualTo(Map.of("a", 90L, "b", 90L));
+        assertThat(offered)
+                .extracting(slice -> slice.basis().builds())
+                .containsSubsequence(Map.of("v1", "v1-b0"), Map.of("v1", "v1-b1"), Map.of("v2", "v2-b1"))
+                .allMatch(builds -> builds.size() <= 1);
+    }
+
+    /** The deposed leader's step is shorter than the one that it overtakes. */
+    @Test
+    void aLeaderWhoseStepWasOvertakenLeavesNoGapBeforeThePortionsThatItHasAhead() {
+        meterCount = 1;
+        backfill(List.of("first"));
+        runUntil(() -> offered.size() == 2);
+        Runnable deposedOffer = calls.remove();
+        leader = newLeader();
+        backfill(List.of("second"));
+        runUntil(() -> offered.size() == 4);
+        Runnable overtakenOffer = calls.remove();
+        backfill(List.of("third"));
+        settle();
+
+        deposedOffer.run();
+        overtakenOffer.run();
+        runUntil(this::isDone);
+
+        assertThat(billed()).isEqualTo(Map.of("first", 1L, "second", 1L, "third", 1L));
+    }
+
+    @Test
+    void aStalledRunDoesNotKeepTheNextOnesFromBeingComputed() {
+        meterCount = 1;
+        backfill(List.of("first"));
+        runUntil(() -> attempts == 1);
+        Runnable stalled = calls.remove();
+        backfill(List.of("second"));
+        settle();
+        assertThat(attempts).isEqualTo(2);
+
+        stalled.run();
+        settle();
+
+        assertThat(billed()).containsOnlyKeys("first", "second");
     }
 
     private Map<String, Long> billed() {
@@ -624,7 +749,7 @@ class BackfillerTest implements Backfiller.Host {
                 task,
                 from,
                 failing.isEmpty() ? job : picky,
-                version + "-b0",
+                version + build,
                 Computation.CHUNK_BYTES,
                 chunks::add);
         IntStream.range(0, entries.size()).forEach(index -> computation.apply(index, entries.get(index)));
@@ -710,7 +835,7 @@ class BackfillerTest implements Backfiller.Host {
         recorded = cursor.wholeThrough();
     }
 
-    private static final class Store implements SortedStore {
+    static final class Store implements SortedStore {
         private final TreeMap<byte[], Bytes> values = new TreeMap<>(Arrays::compareUnsigned);
 
         @Override

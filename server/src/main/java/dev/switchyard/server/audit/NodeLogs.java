@@ -35,7 +35,7 @@ record NodeLogs(Partitions partitions, ClusterLink link, ArchiveReplays archive)
     public CompletableFuture<Boolean> hasRecorded(int log, OptionalInt bucket, boolean urgent, Duration patience) {
         return Past.isUnderWay(link.past())
                 ? CompletableFuture.completedFuture(false)
-                : within(patience, partitions.whenRecorded(log, bucket));
+                : within(patience, partitions.whenRecorded(log, bucket, urgent));
     }
 
     private static CompletableFuture<Boolean> within(Duration patience, CompletableFuture<Void> awaited) {

@@ -87,7 +87,8 @@ final class AdjustmentQuestions {
 
     private static boolean isAdjusted(LedgerWire.TenantQuery query, AdjustmentView view) {
         return query.adjusted().stream()
-                .map(run -> AdjustmentSpan.of(run, Selection.of(query.tenant()), view.newest()))
+                .map(run -> AdjustmentSpan.of(run, Selection.of(query.tenant()), view.newest())
+                        .withFolds())
                 .anyMatch(span -> !span.firstPage(view).blocks().isEmpty());
     }
 

@@ -112,11 +112,11 @@ final class BackfillFeeder implements Backfiller.Host {
     }
 
     /** Completes the future once the ledger has every backfill that is in the log now, or only a bucket's. It may never. */
-    void whenRecorded(OptionalInt bucket, CompletableFuture<Void> recorded) {
+    void whenRecorded(OptionalInt bucket, boolean urgent, CompletableFuture<Void> recorded) {
         Waiter waiter =
                 await(at -> bucket.isPresent() ? at.of(bucket.getAsInt()).serial() : at.wholeThrough(), recorded);
         if (!recorded.isDone()) {
-            backfiller.await(waiter.serial, true);
+            backfiller.await(waiter.serial, urgent);
             poll();
             bucket.ifPresent(only -> source.loop().after(LOOK_AFTER_MS, () -> excuse(only, waiter)));
         }

@@ -370,8 +370,8 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
     }
 
     /** Completes once the ledger has every backfill that is in the partition's log now. It may never. With a bucket, only that one's backfills count. */
-    public CompletableFuture<Void> whenRecorded(int partition, OptionalInt bucket) {
-        return whenBackfills(partition, (feeder, recorded) -> feeder.whenRecorded(bucket, recorded));
+    public CompletableFuture<Void> whenRecorded(int partition, OptionalInt bucket, boolean urgent) {
+        return whenBackfills(partition, (feeder, recorded) -> feeder.whenRecorded(bucket, urgent, recorded));
     }
 
     /** As {@link #whenRecorded}, for all the buckets that are not held. */

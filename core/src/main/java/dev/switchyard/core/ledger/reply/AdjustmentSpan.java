@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param after where the page before ended; null for the first
  * @param withLeeway whether the first page also has that of the first window
+ * @param folded whether backfills may come added up, for a reader that only adds their rows. It needs the third cluster version.
  */
 public record AdjustmentSpan(
         Window first,
@@ -33,7 +34,18 @@ public record AdjustmentSpan(
 
         long throughPosition,
         @Nullable Place after,
-        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withLeeway) {
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean withLeeway,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean folded) {
+    public AdjustmentSpan(
+            Window first,
+            long untilS,
+            Selection rows,
+            long throughPosition,
+            @Nullable Place after,
+            boolean withLeeway) {
+        this(first, untilS, rows, throughPosition, after, withLeeway, false);
+    }
+
     public AdjustmentSpan(Window first, long untilS, Selection rows, long throughPosition, @Nullable Place after) {
         this(first, untilS, rows, throughPosition, after, false);
     }
@@ -73,7 +85,20 @@ public record AdjustmentSpan(
         }
         AdjustmentBlock last = page.blocks.get(page.blocks.size() - 1);
         Place place = new Place(last.bucket(), last.window(), last.lastPosition());
-        return new AdjustmentSpan(first, untilS, rows, page.throughPosition, place);
+        return new AdjustmentSpan(first, untilS, rows, page.throughPosition, place, false, folded);
+    }
+
+    public AdjustmentSpan withFolds() {
+        return new AdjustmentSpan(first, untilS, rows, throughPosition, after, withLeeway, true);
+    }
+
+    private void visit(
+            AdjustmentView view, Window from, long afterPosition, int bucket, Predicate<AdjustmentBlock> visitor) {
+        if (folded) {
+            view.visitFolded(from, afterPosition, untilS, bucket, visitor);
+        } else {
+            view.visit(from, afterPosition, untilS, bucket, visitor);
+        }
     }
 
     private IntStream buckets() {
@@ -99,9 +124,9 @@ public record AdjustmentSpan(
         };
         buckets().takeWhile(bucket -> hasRoom.getAsBoolean()).forEach(bucket -> {
             if (after == null || bucket > after.bucket) {
-                view.visit(first, 0, untilS, bucket, gather);
+                visit(view, first, 0, bucket, gather);
             } else if (bucket == after.bucket) {
-                view.visit(after.window, after.position, untilS, bucket, gather);
+                visit(view, after.window, after.position, bucket, gather);
             }
         });
         List<Leeway> leeway = withLeeway ? view.leeway(first, BucketSet.of(buckets())) : List.of();
