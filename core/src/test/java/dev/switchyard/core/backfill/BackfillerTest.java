@@ -10,7 +10,7 @@ import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.adjustment.BackfillCursor;
-import dev.switchyard.core.adjustment.SortedStore;
+import dev.switchyard.core.adjustment.HeapStore;
 import dev.switchyard.core.block.BlockWriter;
 import dev.switchyard.core.block.EventBlock;
 import dev.switchyard.core.block.Fingerprints;
@@ -58,9 +58,7 @@ import dev.switchyard.protocol.WindowRun;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -71,7 +69,6 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -98,7 +95,7 @@ class BackfillerTest implements Backfiller.Host {
     private final List<Bytes> log = new ArrayList<>();
     private final RevisionBook book = new RevisionBook(
             SETTINGS,
-            new Store(),
+            new HeapStore(),
             new RevisionBook.Ledger(() -> NOW_S, () -> timeline().routing(), () -> 0, Map::of));
     private final Queue<Runnable> calls = new ArrayDeque<>();
     private final List<AdjustmentSlice> offered = new ArrayList<>();
@@ -833,32 +830,5 @@ class BackfillerTest implements Backfiller.Host {
     @Override
     public void recorded(BackfillCursor cursor) {
         recorded = cursor.wholeThrough();
-    }
-
-    static final class Store implements SortedStore {
-        private final TreeMap<byte[], Bytes> values = new TreeMap<>(Arrays::compareUnsigned);
-
-        @Override
-        public void put(byte[] key, Bytes value) {
-            values.put(key, Bytes.of(value.copy()));
-        }
-
-        @Override
-        public Bytes get(byte[] key) {
-            return values.getOrDefault(key, Bytes.EMPTY);
-        }
-
-        @Override
-        public void scan(byte[] from, byte[] until, Predicate<Bytes> visitor) {
-            Iterator<Bytes> found = values.subMap(from, until).values().iterator();
-            for (boolean wanted = true; wanted && found.hasNext(); ) {
-                wanted = visitor.test(found.next());
-            }
-        }
-
-        @Override
-        public void delete(byte[] from, byte[] until) {
-            values.subMap(from, until).clear();
-        }
     }
 }
