@@ -337,7 +337,13 @@ public final class Node implements AutoCloseable {
         Folders.delete(config.data().resolve("levels"));
         DiskLevelCheckpoints levels = new DiskLevelCheckpoints(config.data().resolve("level-checkpoints"));
         RowReads reads = keep(new RowReads(new ReadServices(
-                ledger, settings, levels, replyFiles, budget.account(MemoryBudget.Use.REPLIES), ambiguousKeys)));
+                ledger,
+                settings,
+                levels,
+                replyFiles,
+                budget.account(MemoryBudget.Use.REPLIES),
+                ambiguousKeys,
+                () -> control.timeline().routing().clusterVersion())));
         FeedCursors cursors = new FeedCursors(
                 config.charter().clusterId(),
                 () -> control.timeline().routing().clusterVersion(),

@@ -64,7 +64,8 @@ final class FakeNode implements AutoCloseable {
             new HeapCheckpoints(),
             files,
             memory.account(MemoryBudget.Use.REPLIES),
-            ambiguousKeys));
+            ambiguousKeys,
+            () -> ClusterVersion.SECOND));
     final FeedCursors cursors = new FeedCursors(
             "id", () -> ClusterVersion.NEWEST, () -> CompletableFuture.completedFuture(Optional.empty()));
     final Turnstile turnstile = new Turnstile(64 << 20, () -> Pressure.NONE);

@@ -79,7 +79,8 @@ final class Gateway {
                         new HeapCheckpoints(),
                         new HeapFiles(),
                         new MemoryBudget(4L << 30, world::nowMs).account(MemoryBudget.Use.REPLIES),
-                        new AmbiguousKeys(world::nowMs)),
+                        new AmbiguousKeys(world::nowMs),
+                        () -> node.timeline().routing().clusterVersion()),
                 readers);
         RemoteRestating restating = new RemoteRestating(
                 settings, link(), ledger, calls, atOnce, world.oneOf(LIMITS), new RemoteRestating.Caller() {

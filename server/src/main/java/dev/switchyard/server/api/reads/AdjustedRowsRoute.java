@@ -137,10 +137,6 @@ public final class AdjustedRowsRoute {
                 request,
                 levels,
                 () -> new AdjustedSumQuery(
-                        tiling,
-                        rows,
-                        mostBytes,
-                        incomplete,
-                        new SpanAdjustments(ledger::adjustmentsOf, tiling, rows, throughPosition))));
+                        tiling, rows, mostBytes, incomplete, reads.adjustments(tiling, rows, throughPosition))));
     }
 }

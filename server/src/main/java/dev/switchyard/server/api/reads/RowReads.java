@@ -13,6 +13,7 @@ import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Streamed;
 import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.server.ledger.RowSink;
+import dev.switchyard.server.ledger.Tiling;
 import dev.switchyard.server.ledger.WindowRead;
 import dev.switchyard.server.runtime.MemoryAccount;
 import dev.switchyard.server.runtime.Pools;
@@ -134,6 +135,11 @@ public final class RowReads implements AutoCloseable {
     private static Problem refusal(MemoryAccount account, String reader, String what) {
         account.reachedLimit("Reads with the token '" + reader + "' get 429: there are too many " + what + ".");
         return new Problem(429, "this node has too many " + what + "; ask again, or ask for less");
+    }
+
+    /** For one try at a reply that adds them to its windows' rows. */
+    SpanAdjustments adjustments(Tiling tiling, Selection rows, long throughPosition) {
+        return new SpanAdjustments(span -> node.adjustmentsToAdd(span, tiling), tiling, rows, throughPosition);
     }
 
     /** For other small answers too. */

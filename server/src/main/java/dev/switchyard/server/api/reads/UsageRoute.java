@@ -184,7 +184,7 @@ public final class UsageRoute {
     }
 
     private SpanAdjustments adjustments(String tenant, Tiling tiling, InvoiceStanding standing) {
-        return new SpanAdjustments(ledger::adjustmentsOf, tiling, Selection.of(tenant), standing.position());
+        return reads.adjustments(tiling, Selection.of(tenant), standing.position());
     }
 
     static WindowRun span(Request request, long sizeS) {
