@@ -354,12 +354,27 @@ MISTAKES = {
     "W3: a refused patch counts as other code": [
         ("LaterChanges", "rebuilt && (terms.ofBase() || trailHasPatch())", "trailHasPatch()"),
     ],
+    "bulk: portions ahead are kept after another leader's step": [
+        ("backfill/Backfiller", "!standing.equals(expected)", "false"),
+    ],
+    "bulk: a step adds up the rows of two builds": [
+        ("BackfillStep", "return sameBuilds &&", "return"),
+    ],
+    "bulk: a step ends inside a later entry": [
+        ("backfill/Share", "next.range.isOpen() || next.through == from", "true"),
+    ],
+    "bulk: a fold goes on past a restated block": [
+        ("Folds", "open.restated() || block.restated() ?", "false ?"),
+    ],
+    "bulk: a reader takes a fold that is past its position": [
+        ("Folds", "&& fold.lastPosition() <= throughPosition", ""),
+    ],
     "W4: a restated window's backfill goes to its version's present build": [
-        ("BackfillStep", "kept.computeIfAbsent(head", "head.number() > 0 ? null : kept.computeIfAbsent(head"),
+        ("BackfillPlan", "kept.computeIfAbsent(head", "head.number() > 0 ? null : kept.computeIfAbsent(head"),
     ],
     "W5: a restated window's backfill goes to the base once that version is retired": [
-        ("BackfillStep", "standing.heads()); if (left.any())",
-         "standing.heads().stream().filter(head -> deployed.contains(head.version())).toList()); if (left.any())"),
+        ("BackfillPlan", "premises.heads()); if (left.any())",
+         "premises.heads().stream().filter(head -> deployed.contains(head.version())).toList()); if (left.any())"),
     ],
     "W7: a backup does not list the backfills that wait": [
         ("BackupRecord", "waiting.stream().map(each -> each.flaw(settings))", "Stream.empty()"),

@@ -491,9 +491,28 @@ class BackfillerTest implements Backfiller.Host {
 
         assertThat(billed()).isEqualTo(Map.of("a", 90L, "b", 90L));
         assertThat(offered)
+                .as("a step ends with the first build")
+                .anyMatch(slice -> slice.basis().builds().containsValue("v1-b0")
+                        && slice.basis().through() > slice.basis().from());
+        assertThat(offered)
                 .extracting(slice -> slice.basis().builds())
                 .containsSubsequence(Map.of("v1", "v1-b0"), Map.of("v1", "v1-b1"), Map.of("v2", "v2-b1"))
                 .allMatch(builds -> builds.size() <= 1);
+    }
+
+    @Test
+    void aStepEndsBeforeAnEntryThatMustBeDivided() {
+        meterCount = 1;
+        limits = new BackfillLimits(1 << 19, 10_000, 1 << 18, 60_000, 4);
+        for (int size : new int[] {100, 1, 1, 100, 2, 100}) {
+            backfill(size);
+        }
+
+        for (int second = 0; second < 10; second++, nowMs += 1_000) {
+            settle();
+        }
+
+        assertThat(billed().values()).hasSize(304).containsOnly(1L);
     }
 
     /** The deposed leader's step is shorter than the one that it overtakes. */
