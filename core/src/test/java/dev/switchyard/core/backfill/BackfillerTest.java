@@ -503,7 +503,7 @@ class BackfillerTest implements Backfiller.Host {
     @Test
     void aStepEndsBeforeAnEntryThatMustBeDivided() {
         meterCount = 1;
-        limits = new BackfillLimits(1 << 19, 10_000, 1 << 18, 60_000, 4);
+        limits = new BackfillLimits(1 << 19, 10_000, 1 << 18, 200_000, 4);
         for (int size : new int[] {100, 1, 1, 100, 2, 100}) {
             backfill(size);
         }
