@@ -18,7 +18,18 @@ public final class Text {
 
     /** Spells out control characters, line breaks and invisible marks as JSON would. */
     public static String line(String text) {
-        return UNPRINTABLE.matcher(text).replaceAll(found -> Matcher.quoteReplacement(spelled(found.group())));
+        return isPrintableAscii(text)
+                ? text
+                : UNPRINTABLE.matcher(text).replaceAll(found -> Matcher.quoteReplacement(spelled(found.group())));
+    }
+
+    /** The pattern takes microseconds for a line, and {@code events} prints millions. */
+    private static boolean isPrintableAscii(String text) {
+        int outside = 0;
+        for (int i = 0; i < text.length(); i++) {
+            outside |= (text.charAt(i) - ' ') | ('~' - text.charAt(i));
+        }
+        return outside >= 0;
     }
 
     /** Like {@link #line}, but keeps line feeds. */

@@ -8,6 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.job.Event;
+import dev.switchyard.job.Job;
+import dev.switchyard.job.Meters;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -17,6 +21,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -65,6 +70,45 @@ class RestateCommandTest {
                 "restate", "--from", start(large), "--to", end(large), "--with", "double", "--tenant", "splet");
 
         assertThat(misspelt.exits(1).stderr()).contains("'splet' has no usage");
+    }
+
+    /** Bills 10 for each event, and fails on those of every tenant but one. */
+    public static final class OnlyAlone implements Job {
+        @Override
+        public void process(Event event, Meters meters) {
+            if (!event.tenant().equals("alone")) {
+                throw new IllegalStateException("it was given " + event.tenant());
+            }
+            meters.add("calls", BigDecimal.TEN);
+        }
+    }
+
+    @Test
+    void oneTenantIsRestatedAndAuditedWithoutTheEventsOfItsBucketsOthers() {
+        String neighbour = IntStream.range(0, 1 << 20)
+                .mapToObj(i -> "n" + i)
+                .filter(name -> Partitioner.bucket(name) == Partitioner.bucket("alone"))
+                .findFirst()
+                .orElseThrow();
+        CLUSTER.done("deploy", "alone", "--jar", CLUSTER.jar(OnlyAlone.class));
+        Window large = biller.awaitLarge(Instant.now());
+        Instant time = start(large).plusSeconds(9);
+        biller.user().awaitLogTime(time);
+        biller.backfill(List.of(event("alone", time, 1), event(neighbour, time, 1), event("far", time, 1)));
+        biller.user().awaitLogTime(end(large).plusSeconds(4));
+        biller.backfill(List.of(event(neighbour, time, 1)));
+        biller.awaitAdjustments(neighbour, 2);
+        TestCluster.await(
+                "it has sealed",
+                () -> CLUSTER.api().usage("alone", 10, start(large), end(large)).sealed());
+
+        JsonNode audit = CLUSTER.done("audit", "10s", start(large), "--version", "alone", "--tenant", "alone");
+        CLUSTER.done("restate", "--from", start(large), "--to", end(large), "--with", "alone", "--tenant", "alone");
+
+        assertThat(audit.get("rows").asInt()).isEqualTo(1);
+        assertThat(biller.invoice("alone", large)).endsWith(" / calls 1 10");
+        assertThat(biller.invoice(neighbour, large)).endsWith(" / calls 2 2");
+        assertThat(restate(large, "alone").exits(1).stderr()).contains("it was given");
     }
 
     @Test

@@ -78,6 +78,7 @@ public final class WorkerMessages {
                 audit.backfilled()
                         .write(out.putBytes(Bytes.of(audit.buckets().toBytes())))
                         .putBoolean(audit.onlyBackfilled());
+                putOptional(out, audit.tenant());
             }
             return task.events()
                     .write(out)
@@ -108,7 +109,8 @@ public final class WorkerMessages {
                     new Window(in.getVarint(), in.getSigned()),
                     BucketSet.fromBytes(in.getBytes().copy()),
                     BackfillCursor.read(in),
-                    in.getBoolean());
+                    in.getBoolean(),
+                    getOptional(in));
         }
     }
 

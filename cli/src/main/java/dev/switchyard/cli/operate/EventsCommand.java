@@ -11,10 +11,14 @@ import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.block.JsonValues;
 import dev.switchyard.protocol.Bytes;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,6 +31,8 @@ import picocli.CommandLine.Option;
         })
 public final class EventsCommand extends ClusterCommand {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Pattern NEXT = Pattern.compile("],\"next\":\"([^\"]*)\"}\\s*$");
+    private static final int MOST_CURSOR_BYTES = 512;
 
     @Option(names = "--tenant", required = true, paramLabel = "NAME", description = "The events' subject.")
     private String tenant = "";
@@ -57,9 +63,10 @@ public final class EventsCommand extends ClusterCommand {
 
     private final Set<String> otherTypes = new TreeSet<>();
     private long printed;
+    private volatile boolean isOutputClosed;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() {
         ClusterApi api = cluster.api().withTimeout(PATIENCE).withPatience(PATIENCE);
         try {
             printAll(api, meter);
@@ -84,42 +91,60 @@ public final class EventsCommand extends ClusterCommand {
         return 0;
     }
 
-    private void printAll(ClusterApi api, @Nullable String type) throws IOException {
+    private void printAll(ClusterApi api, @Nullable String type) {
         String path = "/v1/tenant-events?limit=10000" + parameter("tenant", tenant) + parameter("from", from)
                 + parameter("to", to) + parameter("meter", type) + parameter("id", id)
                 + (allowIncomplete ? "&incomplete=true" : "");
-        String next = null;
-        do {
-            next = print(api.getBytes(path + parameter("after", next)));
-        } while (next != null && !out.stdout().checkError());
+        // The node makes the next page while this one is printed.
+        CompletableFuture<?> printing = CompletableFuture.completedFuture(null);
+        try {
+            String next = null;
+            do {
+                byte[] page = api.getBytes(path + parameter("after", next));
+                next = nextOf(page);
+                printing.join();
+                printing = CompletableFuture.runAsync(() -> print(page));
+            } while (next != null && !isOutputClosed);
+        } finally {
+            printing.join();
+        }
+    }
+
+    /** It is the last member, and a page that ends with its events has none. */
+    private static @Nullable String nextOf(byte[] page) {
+        int length = Math.min(page.length, MOST_CURSOR_BYTES);
+        Matcher end = NEXT.matcher(new String(page, page.length - length, length, UTF_8));
+        return end.find() ? end.group(1) : null;
     }
 
     private static String parameter(String name, @Nullable String value) {
         return value == null ? "" : "&" + name + "=" + ClusterApi.escape(value);
     }
 
-    /** Passes each event's text on as it is, so that no number is spelled anew. Returns the page's {@code next}. */
-    private @Nullable String print(byte[] page) throws IOException {
+    /** Passes each event's text on as it is, so that no number is spelled anew. */
+    private void print(byte[] page) {
+        StringBuilder lines = new StringBuilder(page.length);
         try (JsonParser in = JsonValues.parser(Bytes.of(page))) {
-            String next = null;
             in.nextToken();
             for (String field = in.nextFieldName(); field != null; field = in.nextFieldName()) {
                 in.nextToken();
-                next = field.equals("next") ? in.getText() : next;
                 while (field.equals("other_types") && in.nextToken() == JsonToken.VALUE_STRING) {
                     otherTypes.add(in.getText());
                 }
                 while (field.equals("events") && in.nextToken() == JsonToken.START_OBJECT) {
                     int start = (int) in.currentTokenLocation().getByteOffset();
                     int end = (int) in.skipChildren().currentLocation().getByteOffset();
-                    out.stdout()
-                            .print((!out.json() ? "" : printed == 0 ? "[" : ",")
-                                    + Text.line(new String(page, start, end - start, UTF_8)) + "\n");
+                    lines.append(!out.json() ? "" : printed == 0 ? "[" : ",")
+                            .append(Text.line(new String(page, start, end - start, UTF_8)))
+                            .append('\n');
                     printed++;
                 }
                 in.skipChildren();
             }
-            return next;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
+        out.stdout().print(lines);
+        isOutputClosed = out.stdout().checkError();
     }
 }

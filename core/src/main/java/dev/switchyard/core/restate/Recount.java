@@ -81,6 +81,7 @@ final class Recount {
 
     private @Nullable RecomputeMark mark;
     private boolean asBilled;
+    private @Nullable String tenant;
 
     private final Map<Window, Origin> origins = new HashMap<>();
     private final Set<Window> restored = new HashSet<>();
@@ -128,6 +129,12 @@ final class Recount {
                 new Recount(node, List.of(sizeS), guard.candidate(), named.apply(guard.candidate()), true, included);
         recount.asBilled = true;
         return recount.guardedBy(named.apply(guard.base()));
+    }
+
+    /** Reads and computes no other tenant's rows, which must not be included. Null means all. */
+    Recount of(@Nullable String named) {
+        tenant = named;
+        return this;
     }
 
     /** For a choice among a window's included differences that needs to see them together. */
@@ -275,7 +282,7 @@ final class Recount {
         long bytes = 0;
         for (long sizeS : sizesS) {
             List<Window> windows = within(piece.span, sizeS).toList();
-            Map<Integer, List<Bytes>> sealed = sealedRows(windows, new Selection(null, piece.buckets), piece.rows);
+            Map<Integer, List<Bytes>> sealed = sealedRows(windows, new Selection(tenant, piece.buckets), piece.rows);
             for (int i = 0; i < windows.size(); i++) {
                 Window window = windows.get(i);
                 if (expired.contains(window)) {
@@ -513,7 +520,8 @@ final class Recount {
                 code,
                 IntStream.range(0, cut.cursors().size())
                         .mapToObj(log -> until == null ? cut.cursors().get(log) : until.cursorOf(log))
-                        .map(cursor -> new Task.Scope(computed(piece.span), piece.buckets, cursor, onlyBackfills))
+                        .map(cursor -> new Task.Scope(computed(piece.span), piece.buckets, cursor, onlyBackfills)
+                                .of(tenant, node.timeline().routing().clusterVersion()))
                         .toList(),
                 piece.rows);
     }
@@ -530,7 +538,8 @@ final class Recount {
             for (long bytes = 0; left != null; ) {
                 AdjustmentSpan.Page page = node.firstPage(left);
                 for (AdjustmentBlock block : page.blocks()) {
-                    AdjustmentBlock wanted = block.narrowedTo(piece.rows.of(block.rows()));
+                    AdjustmentBlock wanted = block.narrowedTo(
+                            piece.rows.of(tenant == null ? block.rows() : RowReader.rowsOf(tenant, block.rows())));
                     found.add(wanted);
                     bytes += wanted.bytes();
                 }

@@ -262,7 +262,8 @@ public record Restatement(RestateHost node, String version, Build build) {
 
     private Recount checked(Target target, Cut cut) {
         Recount recount = new Recount(
-                node, node.settings().windowsS(), version, build, false, Tenants.named(target.tenant())::holds);
+                        node, node.settings().windowsS(), version, build, false, Tenants.named(target.tenant())::holds)
+                .of(target.tenant());
         recount.requirePossible(target.span(), cut);
         return recount;
     }

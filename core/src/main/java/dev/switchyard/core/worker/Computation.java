@@ -146,8 +146,14 @@ public final class Computation implements LogReader.Listener {
     }
 
     private void addPart() {
+        Task.Scope audit = task.audit();
         ComputationPart added = new ComputationPart(
-                settings.smallestS(), threads.newJob(), this::share, floods, () -> unwanted.getAsBoolean());
+                settings.smallestS(),
+                threads.newJob(),
+                this::share,
+                audit == null ? null : audit.tenant(),
+                floods,
+                () -> unwanted.getAsBoolean());
         parts = Stream.concat(parts.stream(), Stream.of(added)).toList();
     }
 

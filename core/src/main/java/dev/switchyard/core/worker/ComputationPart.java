@@ -30,7 +30,7 @@ final class ComputationPart {
     /** Spares late events a walk through the tree. */
     private final @Nullable OpenWindow[] recent = new OpenWindow[32];
 
-    private final Selection chosen = new Selection(this::open);
+    private final Selection chosen;
     private final RowAllowance allowance;
     private final BooleanSupplier unwanted;
     private @Nullable BlockReader current;
@@ -38,7 +38,13 @@ final class ComputationPart {
     private int stretches;
 
     ComputationPart(
-            long windowSizeS, Job job, Function<Window, BucketSet> shares, RowFloods floods, BooleanSupplier unwanted) {
+            long windowSizeS,
+            Job job,
+            Function<Window, BucketSet> shares,
+            @Nullable String tenant,
+            RowFloods floods,
+            BooleanSupplier unwanted) {
+        chosen = new Selection(this::open, tenant);
         this.unwanted = unwanted;
         allowance = new RowAllowance(floods);
         this.windowSizeS = windowSizeS;

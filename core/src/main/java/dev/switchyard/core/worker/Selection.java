@@ -2,9 +2,11 @@ package dev.switchyard.core.worker;
 
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.Names;
+import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
 import java.util.Arrays;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The events of one stretch that a run computes: first those of the window that gets nearly all, and then the others. It
@@ -14,6 +16,7 @@ final class Selection {
     private static final int SIZE = BlockReader.MAX_STRETCH;
 
     private final LongFunction<OpenWindow> windowAtS;
+    private final @Nullable Bytes tenant;
     private final long[] others = new long[SIZE / Long.SIZE];
     private final int[] events = new int[SIZE];
     private final int[] series = new int[SIZE];
@@ -23,7 +26,9 @@ final class Selection {
     private int usualCount;
     private int count;
 
-    Selection(LongFunction<OpenWindow> windowAtS) {
+    /** @param tenant if set, it chooses no other's events */
+    Selection(LongFunction<OpenWindow> windowAtS, @Nullable String tenant) {
+        this.tenant = tenant == null ? null : Bytes.utf8(tenant);
         this.windowAtS = windowAtS;
     }
 
@@ -36,7 +41,8 @@ final class Selection {
             long own = step == 1 ? -1L >>> -until : everyNth(first, step, from, until);
             long held = usual.holds(stretch, from);
             others[from / Long.SIZE] = own & ~held;
-            chooseUsual(own & held & usual.shares(stretch, from), from);
+            long shared = own & held & usual.shares(stretch, from);
+            chooseUsual(tenant == null ? shared : ofTenant(shared, from, stretch), from);
         }
         usualCount = count;
         for (int from = 0; from < found; from += Long.SIZE) {
@@ -52,6 +58,23 @@ final class Selection {
         return bits;
     }
 
+    private long ofTenant(long bits, int from, BlockReader stretch) {
+        long kept = 0;
+        for (long left = bits; left != 0; left &= left - 1) {
+            stretch.moveTo(from + Long.numberOfTrailingZeros(left));
+            kept |= isOfTenant(stretch) ? Long.lowestOneBit(left) : 0;
+        }
+        return kept;
+    }
+
+    private boolean isOfTenant(BlockReader event) {
+        if (tenant == null) {
+            return true;
+        }
+        Bytes own = event.tenantBytes();
+        return Arrays.equals(own.array(), own.offset(), own.end(), tenant.array(), tenant.offset(), tenant.end());
+    }
+
     private void chooseUsual(long bits, int from) {
         int chosen = count;
         for (long left = bits; left != 0; left &= left - 1) {
@@ -65,7 +88,7 @@ final class Selection {
             int event = from + Long.numberOfTrailingZeros(left);
             stretch.moveTo(event);
             OpenWindow window = windowAtS.apply(Math.floorDiv(stretch.timeNanos(), EventFormat.NANOS_PER_SECOND));
-            if (window.shares(stretch)) {
+            if (window.shares(stretch) && isOfTenant(stretch)) {
                 events[count] = event;
                 tallies[++count - usualCount] = window.tally;
             }

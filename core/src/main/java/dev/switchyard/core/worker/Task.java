@@ -4,7 +4,10 @@ import dev.switchyard.core.adjustment.BackfillCursor;
 import dev.switchyard.core.block.EventRange;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.protocol.ClusterVersion;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Window;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,10 +35,32 @@ public record Task(
      * @param window any span of whole smallest windows
      * @param backfilled the backfilled events up to it count too
      * @param onlyBackfilled whether no others do
+     * @param tenant if set, the job gets no other's events. Nodes send it from the third cluster version on.
      */
-    public record Scope(Window window, BucketSet buckets, BackfillCursor backfilled, boolean onlyBackfilled) {
+    public record Scope(
+            Window window,
+            BucketSet buckets,
+            BackfillCursor backfilled,
+            boolean onlyBackfilled,
+            @Nullable String tenant) {
+        public Scope(Window window, BucketSet buckets, BackfillCursor backfilled, boolean onlyBackfilled) {
+            this(window, buckets, backfilled, onlyBackfilled, null);
+        }
+
         public Scope(Window window, BucketSet buckets) {
             this(window, buckets, BackfillCursor.START, false);
+        }
+
+        /** That tenant's part of it, as nearly as the cluster's version can say; all of it for null. */
+        public Scope of(@Nullable String named, int clusterVersion) {
+            return new Scope(
+                    window,
+                    named == null
+                            ? buckets
+                            : buckets.intersection(BucketSet.of(IntStream.of(Partitioner.bucket(named)))),
+                    backfilled,
+                    onlyBackfilled,
+                    clusterVersion >= ClusterVersion.THIRD ? named : null);
         }
 
         boolean holds(Window smallest) {

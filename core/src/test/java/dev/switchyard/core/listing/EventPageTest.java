@@ -39,6 +39,43 @@ class EventPageTest {
                         .toList());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 7, 100})
+    void pagesThatGoOnWithOneReadingAreThoseThatReadAnew(int limit) {
+        WrittenLog log = WrittenLog.random(limit, 80, 5);
+        EventQuery query = new EventQuery("t1", FIRST.plusSeconds(10), FIRST.plusSeconds(40), null, null);
+        EventCursor start = EventCursor.at(0, query.among(WrittenLog.SETTINGS).firstLoggedS());
+        LogWalk walk = new LogWalk(WrittenLog.SETTINGS, log.state.checkpointOrStartFor(start.loggedS()));
+        int pages = 0;
+        for (EventPage page = new EventPage(query, start, limit); ; page = page.next(limit), pages++) {
+            for (int index = (int) walk.index() + 1; index < log.entries.size() && !page.isFull(); index++) {
+                walk.read(index, PartitionEntry.decode(log.entries.get(index)), page);
+                page.reach(walk.timeS());
+            }
+            EventPage anew = readAnew(log, query, start, limit);
+            assertThat(page.json().copy()).isEqualTo(anew.json().copy());
+            assertThat(page.cursor()).isEqualTo(anew.cursor());
+            assertThat(page.isFull()).isEqualTo(anew.isFull());
+            start = page.cursor();
+            if (!page.isFull()) {
+                break;
+            }
+        }
+        assertThat(pages).isEqualTo((list(log, query, 10_000).size() - 1) / limit);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000, 120_000, 1_000_000, 999_999_999})
+    void aTimeKeepsItsFraction(int nanos) {
+        WrittenLog log = new WrittenLog();
+        Instant time = FIRST.plusNanos(nanos);
+        log.send(
+                List.of(event("a", "x", "0", ""), event("a", "x", "1", "").replace(FIRST.toString(), time.toString())));
+        assertThat(list(log, new EventQuery("a", FIRST, FIRST.plusSeconds(1), null, null), 10))
+                .map(listed -> listed.at("/event/time").asText())
+                .containsExactly(FIRST.toString(), time.toString());
+    }
+
     @Test
     void aTenantOfTheSameBucketIsLeftOutAndAMeterOrAnIdNarrows() {
         String neighbour = IntStream.range(0, 1 << 20)
@@ -88,16 +125,21 @@ class EventPageTest {
                 .toList();
     }
 
+    private static EventPage readAnew(WrittenLog log, EventQuery query, EventCursor cursor, int limit) {
+        EventPage page = new EventPage(query, EventCursor.parse(cursor.toString()), limit);
+        LogWalk walk = new LogWalk(WrittenLog.SETTINGS, log.state.checkpointOrStartFor(cursor.loggedS()));
+        for (int index = (int) walk.index() + 1; index < log.entries.size(); index++) {
+            walk.read(index, PartitionEntry.decode(log.entries.get(index)), page);
+            page.reach(walk.timeS());
+        }
+        return page;
+    }
+
     private static List<JsonNode> list(WrittenLog log, EventQuery query, int limit) {
         List<JsonNode> listed = new ArrayList<>();
         EventCursor cursor = EventCursor.at(0, query.among(WrittenLog.SETTINGS).firstLoggedS());
         while (cursor != null) {
-            EventPage page = new EventPage(query, EventCursor.parse(cursor.toString()), limit);
-            LogWalk walk = new LogWalk(WrittenLog.SETTINGS, log.state.checkpointOrStartFor(cursor.loggedS()));
-            for (int index = (int) walk.index() + 1; index < log.entries.size(); index++) {
-                walk.read(index, PartitionEntry.decode(log.entries.get(index)), page);
-                page.reach(walk.timeS());
-            }
+            EventPage page = readAnew(log, query, cursor, limit);
             assertThat(page.count()).isLessThanOrEqualTo(limit);
             Json.decode(
                             new Encoder()

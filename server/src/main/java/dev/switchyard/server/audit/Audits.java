@@ -13,6 +13,7 @@ import dev.switchyard.core.rows.RowTable;
 import dev.switchyard.core.rows.WindowTables;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
+import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.protocol.Settings;
@@ -78,7 +79,7 @@ public final class Audits {
     }
 
     private CompletableFuture<AuditReport> audit(Window window, @Nullable String version, @Nullable String tenant) {
-        return ledger.window(window, Selection.ALL, Duration.ZERO).thenCompose(view -> {
+        return ledger.window(window, Selection.of(tenant), Duration.ZERO).thenCompose(view -> {
             WindowHeader header = view.header();
             if (header == null) {
                 throw new Problem(409, window + (view.expired() ? " has expired" : " is not final yet"));
@@ -106,6 +107,7 @@ public final class Audits {
         Map<String, String> builds = new TreeMap<>();
         List<Replay> orders = new ArrayList<>();
         Window window = header.window();
+        Timeline known = link.timeline();
         // The ledger's rows were measured, but another build may make any number from the same events.
         RowTable own = new RowTable();
         own.addAll(totals.rows().block());
@@ -125,13 +127,15 @@ public final class Audits {
                         partition,
                         name,
                         build,
-                        new Task.Scope(window, buckets),
+                        new Task.Scope(window, buckets)
+                                .of(tenant, known.routing().clusterVersion()),
                         header.asOfS(),
                         window.sizeS(),
                         RowShare.ALL,
                         maxBytes));
             }
         });
+        orders.removeIf(order -> order.scope().buckets().isEmpty() || !Replays.mayFindEvents(order, known, settings));
         WindowTables again = new WindowTables(window.sizeS());
         return ledger.adjustments()
                 .cut()
@@ -156,7 +160,7 @@ public final class Audits {
                                             epoch,
                                             "audit",
                                             header.asOfS(),
-                                            rowsOf(tenant, own),
+                                            own,
                                             rowsOf(tenant, again.of(window)),
                                             MOST_LISTED));
                         },

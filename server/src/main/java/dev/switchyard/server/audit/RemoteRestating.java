@@ -239,6 +239,7 @@ public final class RemoteRestating implements RestateHost {
                         settings.smallestS(),
                         rows,
                         limits.pieceBytes()))
+                .filter(replay -> Replays.mayFindEvents(replay, link.timeline(), settings))
                 .toList();
         WindowTables again = new WindowTables(settings.smallestS());
         CompletableFuture<Boolean> fits = replays.run(orders, again);

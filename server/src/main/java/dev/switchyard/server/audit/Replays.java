@@ -1,10 +1,15 @@
 package dev.switchyard.server.audit;
 
 import dev.switchyard.core.rows.WindowTables;
+import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.http.Problem;
+import dev.switchyard.server.ledger.BackfillBacklog;
+import dev.switchyard.server.partition.Recomputation;
 import dev.switchyard.server.partition.Replay;
 import dev.switchyard.transport.Futures;
 import dev.switchyard.transport.GroupCaller;
@@ -48,6 +53,22 @@ final class Replays {
 
     private static Bytes request(Object order) {
         return new Encoder().putByte(FORMAT).putJson(order).bytes();
+    }
+
+    /**
+     * Whether its log can have any of its events. A bucket's events lie in a few logs, unless it was widened since this timeline.
+     * But then they were logged after the timeline's last tick.
+     */
+    static boolean mayFindEvents(Replay replay, Timeline known, Settings settings) {
+        Routing routing = known.routing();
+        return known.timeS() < Recomputation.asOfS(replay)
+                || replay.scope().buckets().stream()
+                        .flatMap(bucket -> BackfillBacklog.logsOf(
+                                bucket,
+                                settings,
+                                routing.logs(settings),
+                                routing.widths().of(bucket)))
+                        .anyMatch(log -> log == replay.partition());
     }
 
     /** Adds the answers to the tables, a few at a time. It gives false, and stops, if they pass a replay's limit. */

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
@@ -35,8 +34,10 @@ public final class LogSearch implements AutoCloseable {
     private final ArchiveSearch archive;
     private final ExecutorService thread = Pools.start("event-search", 1, Thread.MIN_PRIORITY);
     private final Semaphore places = new Semaphore(MAX_WAITING);
-    /** Where recent pages ended. A log's own checkpoints can be minutes apart, which each page would read again. */
+    /** Near where recent pages ended, for searches that are not paused here. A log's own checkpoints can be minutes apart, which each page would read again. */
     private final Deque<Stop> stops = new ArrayDeque<>();
+
+    private final PausedSearches<Reading> paused = new PausedSearches<>();
 
     public LogSearch(Settings settings, StoredLogs logs, ArchiveSearch archive, RpcRegistry peerPort) {
         this.archive = archive;
@@ -63,39 +64,64 @@ public final class LogSearch implements AutoCloseable {
     }
 
     private LogPage search(LogPage.Order order, StoredLogs.Extent extent, Checkpoint from) {
-        EventPage page = new EventPage(order.query(), order.after(), order.limit());
+        int log = order.after().log();
+        PausedSearches.Paused<Reading> last = paused.resume(order);
+        EventPage page = last == null ? new EventPage(order.query(), order.after(), order.limit()) : last.page();
+        Reading reading = last == null
+                ? new Reading(log, nearestStop(log, from, order.after().loggedS()))
+                : last.reading();
         long lastS = Math.max(order.query().among(settings).lastInTimeS(), extent.lastBackfillS());
         try {
-            boolean ended = order.limit() > 0 && walk(order.after().log(), from, extent.index(), lastS, page);
-            return LogPage.of(page, ended, order, extent.routing(), settings);
+            boolean ended = order.limit() > 0 && reading.fill(page, extent.index(), lastS);
+            LogPage found = LogPage.of(page, ended, order, extent.routing(), settings);
+            if (order.limit() > 0 && !ended) {
+                remember(new Stop(log, reading.passed));
+                paused.put(order.query(), page, reading);
+            }
+            return found;
         } catch (IOException e) {
-            return LogPage.refused(503, "log " + order.after().log() + " could not be read: " + e.getMessage());
+            return LogPage.refused(503, "log " + log + " could not be read: " + e.getMessage());
         }
     }
 
-    /** Returns whether the log has no more for the query. */
-    private boolean walk(int log, Checkpoint from, long lastIndex, long lastS, EventPage page) throws IOException {
-        long untilMs = Loop.nowMs() + TURN_MS;
-        Checkpoint passed = nearestStop(log, from, page.cursor().loggedS());
-        LogWalk walk = new LogWalk(settings, passed);
-        while (walk.index() < lastIndex && walk.timeS() <= lastS) {
-            List<Replica.Entry> entries = logs.read(log, walk.index() + 1, READ_BYTES);
-            if (entries.isEmpty()) {
-                throw new IOException("its replica is being rebuilt");
-            }
-            for (Replica.Entry entry : entries) {
+    /** One way through a log, which may feed many pages. */
+    private final class Reading {
+        private final int log;
+        private final LogWalk walk;
+        private final Deque<Replica.Entry> unread = new ArrayDeque<>();
+        /** The last checkpoint from which another reading would miss nothing. */
+        Checkpoint passed;
+
+        Reading(int log, Checkpoint from) {
+            this.log = log;
+            passed = from;
+            walk = new LogWalk(settings, from);
+        }
+
+        /** Returns whether the log has no more for the query. */
+        boolean fill(EventPage page, long lastIndex, long lastS) throws IOException {
+            long untilMs = Loop.nowMs() + TURN_MS;
+            while (!page.isFull() && walk.index() < lastIndex && walk.timeS() <= lastS) {
                 long beforeS = walk.timeS();
+                Replica.Entry entry = nextEntry();
                 walk.read(entry.index(), PartitionEntry.decode(entry.bytes()), page);
                 page.reach(walk.timeS());
-                boolean canStop = !page.isFull() && settings.flushesBetween(beforeS, walk.timeS());
-                passed = canStop ? walk.checkpoint() : passed;
-                if (page.isFull() || (canStop && Loop.nowMs() >= untilMs)) {
-                    remember(new Stop(log, passed));
-                    return false;
+                if (!page.isFull() && settings.flushesBetween(beforeS, walk.timeS())) {
+                    passed = walk.checkpoint();
+                    if (Loop.nowMs() >= untilMs) {
+                        return false;
+                    }
                 }
             }
+            return !page.isFull();
         }
-        return true;
+
+        private Replica.Entry nextEntry() throws IOException {
+            if (unread.isEmpty() && !unread.addAll(logs.read(log, walk.index() + 1, READ_BYTES))) {
+                throw new IOException("its replica is being rebuilt");
+            }
+            return unread.remove();
+        }
     }
 
     private Checkpoint nearestStop(int log, Checkpoint from, long loggedS) {
