@@ -17,7 +17,7 @@ public final class EventPage implements LoggedEvents {
     private final EventQuery query;
     private final long[] bucket;
     private final int limit;
-    private final ListedEvents json = new ListedEvents();
+    private final ListedEvents json;
     private final List<Consumer<EventPage>> left = new ArrayList<>();
     private int count;
     private boolean full;
@@ -28,6 +28,11 @@ public final class EventPage implements LoggedEvents {
     private long adjusted;
 
     public EventPage(EventQuery query, EventCursor after, int limit) {
+        this(query, after, limit, 0);
+    }
+
+    private EventPage(EventQuery query, EventCursor after, int limit, int expectedBytes) {
+        json = new ListedEvents(expectedBytes);
         this.query = query;
         this.limit = limit;
         cursor = after;
@@ -36,7 +41,7 @@ public final class EventPage implements LoggedEvents {
 
     /** The page after this one, which has been given all that this one had no room for. Call it once. */
     public EventPage next(int nextLimit) {
-        EventPage next = new EventPage(query, cursor, nextLimit);
+        EventPage next = new EventPage(query, cursor, nextLimit, json.size() + json.size() / 16);
         next.accepted = accepted;
         next.adjusted = adjusted;
         left.forEach(given -> given.accept(next));
@@ -104,6 +109,10 @@ public final class EventPage implements LoggedEvents {
 
     public EventCursor cursor() {
         return cursor;
+    }
+
+    public int limit() {
+        return limit;
     }
 
     public int count() {

@@ -1,43 +1,40 @@
 package dev.switchyard.core.listing;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.core.StreamWriteConstraints;
-import com.fasterxml.jackson.core.io.SerializedString;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.JsonValues;
+import dev.switchyard.protocol.Amount;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 
-/** Writes stored events as CloudEvents that show a job the same as those that were sent, with commas between them. */
+/**
+ * A page's events, with commas between them. Parsing an event's other members and writing them again is most of a listing's cost,
+ * so where they are plain JSON they are copied as they were sent. {@link ListedEvent} writes the others.
+ */
 final class ListedEvents {
-    /** Whatever was accepted must be listed, and Jackson's own limit is lower. */
-    private static final ObjectMapper MAPPER = new ObjectMapper(JsonFactory.builder()
-                    .streamWriteConstraints(StreamWriteConstraints.builder()
-                            .maxNestingDepth(Integer.MAX_VALUE)
-                            .build())
-                    .build())
-            .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
+    private static final Set<String> NOT_PLAIN =
+            Set.of("specversion", "id", "source", "subject", "type", "time", "data_base64");
+    private static final Bytes BEFORE_ID = Bytes.utf8("{\"event\":{\"specversion\":\"1.0\",\"id\":\"");
+    private static final Bytes DATA = Bytes.utf8(",\"data\":{");
+    private static final Bytes VALUE = Bytes.utf8("\"value\":");
+    private static final int MOST_NAMES = 4096;
+    private static final int NO_DATA = 0;
+    private static final int NOT_COPIED = -1;
 
-    private static final Set<String> REQUIRED = Set.of("specversion", "id", "source", "subject", "type", "time");
-    private static final SerializedString EVENT = new SerializedString("event");
-    private static final SerializedString LOGGED_AT = new SerializedString("logged_at");
-    private static final SerializedString SPECVERSION = new SerializedString("specversion");
+    private final Encoder json;
+    private final Map<Names, Bytes> spelled = new HashMap<>();
+    private final Times times = new Times();
+    private Ending ending = new Ending(-1, false, Bytes.EMPTY);
 
-    private final Encoder json = new Encoder();
-    private final JsonGenerator out;
-    private final Times eventTimes = new Times();
-    private final Times logTimes = new Times();
+    private record Names(String source, String meter) {}
+
+    private record Ending(long loggedS, boolean backfilled, Bytes text) {}
 
     /** Spells a time anew only if it differs from the last, and its date only in another second. */
     private static final class Times {
@@ -65,112 +62,132 @@ final class ListedEvents {
         }
     }
 
-    ListedEvents() {
-        try {
-            out = MAPPER.createGenerator(new OutputStream() {
-                @Override
-                public void write(int one) {
-                    json.putByte(one);
-                }
-
-                @Override
-                public void write(byte[] bytes, int offset, int length) {
-                    json.putRaw(bytes, offset, length);
-                }
-            });
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        out.setRootValueSeparator(new SerializedString(","));
+    ListedEvents(int expectedBytes) {
+        json = new Encoder(expectedBytes);
     }
 
+    /** All must be of one tenant. */
     void add(BlockReader event, long loggedS, boolean backfilled) {
-        try {
-            out.writeStartObject();
-            out.writeFieldName(EVENT);
-            writeCloudEvent(event);
-            out.writeFieldName(LOGGED_AT);
-            out.writeString(logTimes.of(Instant.ofEpochSecond(loggedS)));
-            out.writeStringField("status", backfilled ? "adjusted" : "accepted");
-            out.writeEndObject();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+        if (json.size() > 0) {
+            json.putByte(',');
         }
+        Bytes rest = event.rest();
+        int dataAt = rest.isEmpty() ? NO_DATA : placeInData(rest);
+        if (dataAt == NOT_COPIED) {
+            json.putRaw(ListedEvent.json(event, loggedS, backfilled));
+            return;
+        }
+        json.putRaw(BEFORE_ID).putRaw(quoted(event.id())).putRaw(names(event));
+        json.putUtf8(times.of(event.time())).putByte('"');
+        putOthers(rest, dataAt, event.value());
+        json.putRaw(ending(loggedS, backfilled));
     }
 
     int size() {
-        return json.size() + out.getOutputBuffered();
+        return json.size();
     }
 
     Bytes json() {
-        try {
-            out.flush();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
         return json.bytes();
     }
 
-    private void writeCloudEvent(BlockReader event) throws IOException {
-        out.writeStartObject();
-        out.writeFieldName(SPECVERSION);
-        out.writeString("1.0");
-        out.writeStringField("id", event.id());
-        out.writeStringField("source", event.source());
-        out.writeStringField("subject", event.tenant());
-        out.writeStringField("type", event.meter());
-        out.writeStringField("time", eventTimes.of(event.time()));
-        Map<?, ?> others = others(event);
-        // Data that is no object was kept whole, with its amount.
-        boolean keptWhole = others.containsKey("data_base64") || others.get("data") != null;
-        boolean addsAmount = !event.value().isAbsent() && (others.get("data") instanceof Map || !keptWhole);
-        for (Map.Entry<?, ?> member : others.entrySet()) {
-            if (addsAmount && member.getKey().equals("data")) {
-                writeData(event, member.getValue() instanceof Map<?, ?> fields ? fields : Map.of());
-            } else if (!REQUIRED.contains(member.getKey())) {
-                write(member);
+    private void putOthers(Bytes rest, int dataAt, Amount value) {
+        int end = rest.length() - 1;
+        int cut = dataAt == NO_DATA ? end : dataAt;
+        if (end > 1) {
+            json.putByte(',').putRaw(rest.array(), rest.offset() + 1, cut - 1);
+        }
+        if (!value.isAbsent()) {
+            json.putRaw(dataAt == NO_DATA ? DATA : Bytes.EMPTY).putRaw(VALUE);
+            json.putUtf8(value.toBigDecimal().toPlainString());
+            if (dataAt == NO_DATA) {
+                json.putByte('}');
+            } else if (rest.array()[rest.offset() + dataAt] != '}') {
+                json.putByte(',');
             }
         }
-        if (addsAmount && !others.containsKey("data")) {
-            writeData(event, Map.of());
-        }
-        out.writeEndObject();
-    }
-
-    private void writeData(BlockReader event, Map<?, ?> fields) throws IOException {
-        out.writeObjectFieldStart("data");
-        if (!fields.containsKey("value")) {
-            out.writeFieldName("value");
-            out.writeNumber(event.value().toBigDecimal().toPlainString());
-        }
-        for (Map.Entry<?, ?> field : fields.entrySet()) {
-            write(field);
-        }
-        out.writeEndObject();
-    }
-
-    private void write(Map.Entry<?, ?> member) throws IOException {
-        out.writeFieldName((String) member.getKey());
-        if (member.getValue() instanceof String text) {
-            out.writeString(text);
-        } else {
-            out.writeObject(member.getValue());
+        if (dataAt != NO_DATA) {
+            json.putRaw(rest.array(), rest.offset() + cut, end - cut);
         }
     }
 
-    /** Old Java clients could store any bytes. Such an event has counted, so it must not hide itself or the others. */
-    private static Map<?, ?> others(BlockReader event) {
-        Bytes rest = event.rest();
-        try {
-            if (rest.isEmpty()) {
-                return Map.of();
-            }
-            if (JsonValues.parse(rest) instanceof Map<?, ?> members) {
-                return members;
-            }
-        } catch (UncheckedIOException | NumberFormatException unreadable) {
-            // Shown as text.
+    /** Where the first member of {@code data} begins, if the text is one object in ASCII on one line, and the amount can go there. */
+    private static int placeInData(Bytes rest) {
+        int outside = 0;
+        for (int i = rest.offset(); i < rest.end(); i++) {
+            outside |= rest.array()[i] - ' ';
         }
-        return Map.of("unreadable", new String(rest.copy(), UTF_8));
+        if (outside < 0 || !beginsObject(rest, 0)) {
+            return NOT_COPIED;
+        }
+        try (JsonParser in = JsonValues.parser(rest)) {
+            int dataAt = NO_DATA;
+            in.nextToken();
+            for (String name = in.nextFieldName(); name != null; name = in.nextFieldName()) {
+                in.nextToken();
+                if (name.equals("data")) {
+                    int start = (int) in.currentTokenLocation().getByteOffset();
+                    if (dataAt != NO_DATA || !beginsObject(rest, start) || hasValue(in)) {
+                        return NOT_COPIED;
+                    }
+                    dataAt = start + 1;
+                } else if (NOT_PLAIN.contains(name)) {
+                    return NOT_COPIED;
+                }
+                in.skipChildren();
+            }
+            return in.currentLocation().getByteOffset() == rest.length() ? dataAt : NOT_COPIED;
+        } catch (IOException unreadable) {
+            return NOT_COPIED;
+        }
+    }
+
+    /** With no space after its brace, which would hide whether it is empty. */
+    private static boolean beginsObject(Bytes json, int at) {
+        return at + 1 < json.length()
+                && json.array()[json.offset() + at] == '{'
+                && json.array()[json.offset() + at + 1] != ' ';
+    }
+
+    private static boolean hasValue(JsonParser object) throws IOException {
+        for (String name = object.nextFieldName(); name != null; name = object.nextFieldName()) {
+            if (name.equals("value")) {
+                return true;
+            }
+            object.nextToken();
+            object.skipChildren();
+        }
+        return false;
+    }
+
+    /** All that lies between the id and the time. */
+    private Bytes names(BlockReader event) {
+        if (spelled.size() == MOST_NAMES) {
+            spelled.clear();
+        }
+        return spelled.computeIfAbsent(
+                new Names(event.source(), event.meter()),
+                names -> new Encoder()
+                        .putUtf8("\",\"source\":\"")
+                        .putRaw(quoted(names.source))
+                        .putUtf8("\",\"subject\":\"")
+                        .putRaw(quoted(event.tenant()))
+                        .putUtf8("\",\"type\":\"")
+                        .putRaw(quoted(names.meter))
+                        .putUtf8("\",\"time\":\"")
+                        .bytes());
+    }
+
+    private Bytes ending(long loggedS, boolean backfilled) {
+        if (ending.loggedS != loggedS || ending.backfilled != backfilled) {
+            String text = "},\"logged_at\":\"%s\",\"status\":\"%s\"}"
+                    .formatted(Instant.ofEpochSecond(loggedS), backfilled ? "adjusted" : "accepted");
+            ending = new Ending(loggedS, backfilled, Bytes.utf8(text));
+        }
+        return ending.text;
+    }
+
+    private static Bytes quoted(String text) {
+        return Bytes.of(JsonStringEncoder.getInstance().quoteAsUTF8(text));
     }
 }

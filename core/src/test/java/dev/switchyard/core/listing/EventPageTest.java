@@ -101,6 +101,11 @@ class EventPageTest {
                 ",\"data\":{\"value\":\"007\"}",
                 ",\"data\":{\"region\":\"eu\"},\"traceparent\":\"00-ab\"",
                 ",\"data\":12",
+                ",\"data\":{\"value\":1.5,\"a\":{\"value\":\"}\"}},\"traceparent\":\"00-ab\"",
+                ",\"x\":\"data\",\"data\":{\"a\":\"b c\",\"value\":2}",
+                ",\"x\":true,\"data\":{\"value\":2}",
+                ",\"data\":{ \"a\" : [ 1,\t2 ] , \"value\":2 }",
+                ",\"data\":{ \"value\":2 }",
                 ",\"data\":\"words\",\"datacontenttype\":\"text/plain\"",
                 ",\"data_base64\":\"AAEC\",\"datacontenttype\":\"application/octet-stream\""
             })

@@ -6,6 +6,7 @@ import dev.switchyard.core.archive.Segment;
 import dev.switchyard.core.archive.SegmentScan;
 import dev.switchyard.core.archive.WantedEvents;
 import dev.switchyard.core.listing.EventPage;
+import dev.switchyard.core.restore.Reading;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.archive.NodeArchive;
 import dev.switchyard.server.partition.StoredLogs;
@@ -19,6 +20,7 @@ import java.util.concurrent.Executors;
 public final class ArchiveSearch implements AutoCloseable {
     private final Settings settings;
     private final NodeArchive archive;
+    private final PausedSearches<Reading> paused = new PausedSearches<>();
     private final ExecutorService threads =
             Executors.newCachedThreadPool(new DefaultThreadFactory("archive-search", true, Thread.MIN_PRIORITY));
 
@@ -50,27 +52,36 @@ public final class ArchiveSearch implements AutoCloseable {
                     "events are kept only from "
                             + WantedEvents.firstWholeTime(Math.min(keptFromS, log.oldestS()), settings) + " on");
         }
-        EventPage page = new EventPage(order.query(), order.after(), order.limit());
         WantedEvents wanted = order.query().among(settings).loggedFrom(loggedS);
-        if (order.limit() > 0 && fill(page, view.scan(wanted))) {
-            page.reach(view.throughS());
-        }
+        PausedSearches.Paused<Reading> last = paused.resume(order);
+        EventPage page = last == null ? new EventPage(order.query(), order.after(), order.limit()) : last.page();
+        Reading reading = last == null ? new Reading(view.scan(wanted), view.throughS()) : last.reading();
+        boolean hasMore = order.limit() > 0 && !reading.fill(page);
         boolean ended = page.cursor().loggedS() > Math.max(wanted.lastInTimeS(), log.lastBackfillS());
-        return LogPage.of(page, ended && !page.isFull(), order, log.routing(), settings);
+        LogPage found = LogPage.of(page, ended && !page.isFull(), order, log.routing(), settings);
+        if (hasMore) {
+            paused.put(order.query(), page, reading);
+        }
+        return found;
     }
 
-    /** Returns whether the archive has no more. */
-    private static boolean fill(EventPage page, SegmentScan scan) {
-        long firstS = page.cursor().loggedS();
-        long untilMs = Loop.nowMs() + LogSearch.TURN_MS;
-        for (Segment segment = scan.next(); segment != null; segment = scan.next()) {
-            segment.forEach(page);
-            page.reach(segment.header().throughS());
-            if (page.isFull() || (Loop.nowMs() >= untilMs && page.cursor().loggedS() > firstS)) {
-                return false;
+    /** @param throughS how far the archive reached when the scan began */
+    private record Reading(SegmentScan scan, long throughS) {
+        /** Returns whether the scan has no more. */
+        boolean fill(EventPage page) {
+            long firstS = page.cursor().loggedS();
+            long untilMs = Loop.nowMs() + LogSearch.TURN_MS;
+            while (!page.isFull() && (Loop.nowMs() < untilMs || page.cursor().loggedS() == firstS)) {
+                Segment segment = scan.next();
+                if (segment == null) {
+                    page.reach(throughS);
+                    return true;
+                }
+                segment.forEach(page);
+                page.reach(segment.header().throughS());
             }
+            return false;
         }
-        return true;
     }
 
     @Override

@@ -76,7 +76,13 @@ public final class LogSearch implements AutoCloseable {
             LogPage found = LogPage.of(page, ended, order, extent.routing(), settings);
             if (order.limit() > 0 && !ended) {
                 remember(new Stop(log, reading.passed));
-                paused.put(order.query(), page, reading);
+                if (found.events().length() < TenantEventsRoute.ENOUGH_BYTES) {
+                    paused.put(order.query(), page, reading);
+                } else {
+                    // While this page is on its way to the client.
+                    thread.execute(() ->
+                            reading.fillAhead(paused.putAhead(order.query(), page, reading), extent.index(), lastS));
+                }
             }
             return found;
         } catch (IOException e) {
@@ -114,6 +120,14 @@ public final class LogSearch implements AutoCloseable {
                 }
             }
             return !page.isFull();
+        }
+
+        void fillAhead(EventPage page, long lastIndex, long lastS) {
+            try {
+                fill(page, lastIndex, lastS);
+            } catch (IOException e) {
+                // Whoever asks for the page goes on from here, and hears of it.
+            }
         }
 
         private Replica.Entry nextEntry() throws IOException {

@@ -25,25 +25,41 @@ final class PausedSearches<R> {
 
     private record Place(EventQuery query, EventCursor cursor) {}
 
-    private final Map<Place, Paused<R>> paused = new LinkedHashMap<>();
+    /** @param isAhead whether the page begins at its place, and does not end there */
+    private record Kept<R>(Paused<R> search, boolean isAhead) {}
 
-    synchronized void put(EventQuery query, EventPage page, R reading) {
-        Place place = new Place(query, page.cursor());
-        paused.put(place, new Paused<>(page, reading));
-        if (paused.size() > MOST) {
-            paused.remove(paused.keySet().iterator().next());
+    private final Map<Place, Kept<R>> kept = new LinkedHashMap<>();
+
+    void put(EventQuery query, EventPage page, R reading) {
+        keep(new Place(query, page.cursor()), new Kept<>(new Paused<>(page, reading), false));
+    }
+
+    /** Likewise, and returns the next page, which the caller may begin to fill before it is asked for. */
+    EventPage putAhead(EventQuery query, EventPage page, R reading) {
+        EventPage next = page.next(page.limit());
+        keep(new Place(query, page.cursor()), new Kept<>(new Paused<>(next, reading), true));
+        return next;
+    }
+
+    /** With the page that the order asks for, as far as it is filled. Null if there is none. */
+    @Nullable
+    Paused<R> resume(LogPage.Order order) {
+        Kept<R> last = order.limit() == 0 ? null : take(new Place(order.query(), order.after()));
+        if (last == null || (last.isAhead && last.search.page.limit() > order.limit())) {
+            return null;
+        }
+        return last.isAhead ? last.search : new Paused<>(last.search.page.next(order.limit()), last.search.reading);
+    }
+
+    private synchronized void keep(Place place, Kept<R> search) {
+        kept.put(place, search);
+        if (kept.size() > MOST) {
+            kept.remove(kept.keySet().iterator().next());
         }
         CompletableFuture.delayedExecutor(KEPT_S, TimeUnit.SECONDS).execute(() -> take(place));
     }
 
-    /** With the page that the order asks for, as far as the last one's reading has filled it. Null if there is none. */
-    @Nullable
-    Paused<R> resume(LogPage.Order order) {
-        Paused<R> last = order.limit() == 0 ? null : take(new Place(order.query(), order.after()));
-        return last == null ? null : new Paused<>(last.page.next(order.limit()), last.reading);
-    }
-
-    private synchronized @Nullable Paused<R> take(Place place) {
-        return paused.remove(place);
+    private synchronized @Nullable Kept<R> take(Place place) {
+        return kept.remove(place);
     }
 }

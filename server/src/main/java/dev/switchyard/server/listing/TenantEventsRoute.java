@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class TenantEventsRoute {
     private static final Duration PATIENCE = Duration.ofSeconds(25);
     /** A reply that has this much asks no further log. */
-    private static final int ENOUGH_BYTES = 1 << 20;
+    static final int ENOUGH_BYTES = 1 << 20;
 
     private final Charter charter;
     private final ClusterMark mark;
