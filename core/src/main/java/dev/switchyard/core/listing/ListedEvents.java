@@ -9,6 +9,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import java.io.IOException;
 import java.time.Instant;
+import java.time.temporal.ChronoField;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -47,7 +48,7 @@ final class ListedEvents {
                 second = Instant.ofEpochSecond(time.getEpochSecond()).toString().replace("Z", "");
             }
             if (!time.equals(last)) {
-                text = second + fraction(time.getNano()) + "Z";
+                text = second + fraction(time.get(ChronoField.NANO_OF_SECOND)) + "Z";
                 last = time;
             }
             return text;
