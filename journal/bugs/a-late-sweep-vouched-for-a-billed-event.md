@@ -13,5 +13,6 @@ The sweep was told "never counted", and moved the list's proof past the copy. Th
 
 **Still open.** A sender's own backfill is judged as in 0.6: with a new time, after `--remember`, and on a log that has forgotten no later time, it is a new event.
 The test met that on one of four logs after a widening. Live events for every log made it pass, which hid the fault, so the case without them is kept as `norIsItAfterAWideningOfIdleLogs`, and expected to fail.
+That case, and one that passed, at first depended on which logs twelve random events reached. The idle cases now have no live event at all, and the others enough for every log.
 
 **Test.** `OldLateEventsTest.aCopyWithAnEarlierTimeThatNobodyWatchedIsNotBilledAgain` in the simulator. The seeds' rule no longer lets the list vouch past a copy with an earlier time.

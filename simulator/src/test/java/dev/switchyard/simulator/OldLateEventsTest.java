@@ -78,22 +78,28 @@ class OldLateEventsTest {
 
     /** The log takes nothing else, so the times that it forgets stay before the listed ones. */
     @ParameterizedTest
-    @CsvSource({"false, 0, TOO_LATE", "false, 20000, DUPLICATE", "true, 20000, DUPLICATE"})
-    void aCopyWithAnEarlierTimeThatNobodyWatchedIsNotBilledAgain(boolean widens, long logS, Verdict expected) {
-        assertThat(backfillsAfterEarlierCopies(widens, logS, 0)).containsOnly(expected);
+    @CsvSource({"0, TOO_LATE", "20000, DUPLICATE"})
+    void aCopyWithAnEarlierTimeThatNobodyWatchedIsNotBilledAgain(long logS, Verdict expected) {
+        assertThat(backfillsAfterEarlierCopies(false, logS, 12)).containsOnly(expected);
     }
 
     @ParameterizedTest
     @CsvSource({"0, TOO_LATE", "20000, DUPLICATE"})
     void norIsItAfterAWideningOfLogsWithLiveEvents(long logS, Verdict expected) {
-        assertThat(backfillsAfterEarlierCopies(true, logS, 60)).containsOnly(expected);
+        assertThat(backfillsAfterEarlierCopies(true, logS, 72)).containsOnly(expected);
     }
 
     @Test
     @ExpectedToFail(
             "a log that has forgotten no such time takes it as new; see journal/bugs/a-late-sweep-vouched-for-a-billed-event.md")
     void norIsItAfterAWideningOfIdleLogs() {
-        assertThat(backfillsAfterEarlierCopies(true, 0, 0)).containsOnly(Verdict.TOO_LATE);
+        assertThat(backfillsAfterEarlierCopies(true, NO_LOG, 0)).containsOnly(Verdict.TOO_LATE);
+    }
+
+    @Test
+    @ExpectedToFail("nor does such a log have its own entries searched")
+    void norIfThoseIdleLogsAreKeptWhole() {
+        assertThat(backfillsAfterEarlierCopies(true, WHOLE_LOG, 0)).containsOnly(Verdict.DUPLICATE);
     }
 
     private List<Verdict> backfillsAfterEarlierCopies(boolean widens, long logS, int liveEvents) {
@@ -110,8 +116,7 @@ class OldLateEventsTest {
         }
         new LateBiller(script.simulation).watch();
         script.world.runFor(30_000);
-        Stream.generate(() -> withTimeNow(script.event(0, 1))).limit(liveEvents).forEach(script::send);
-        forgetAll();
+        forgetAllAfter(liveEvents);
         return listed.stream().map(this::backfill).toList();
     }
 
@@ -188,7 +193,11 @@ class OldLateEventsTest {
 
     /** A log forgets a time only with an event of it. */
     private void forgetAll() {
-        Stream.generate(() -> withTimeNow(script.event(0, 1))).limit(12).forEach(script::send);
+        forgetAllAfter(12);
+    }
+
+    private void forgetAllAfter(int liveEvents) {
+        Stream.generate(() -> withTimeNow(script.event(0, 1))).limit(liveEvents).forEach(script::send);
         script.world.runFor(1000 * FORGOTTEN_AFTER_S);
     }
 

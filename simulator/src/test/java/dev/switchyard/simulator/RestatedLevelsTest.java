@@ -10,6 +10,7 @@ import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.node.ApiCall;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
@@ -123,6 +124,22 @@ class RestatedLevelsTest {
         assertThat(brief.call(brief.dated("/v1/restate", new Window(20, expired.endS()))
                         .with("with", "levels")))
                 .matches(ApiCall.Reply::isOk);
+    }
+
+    @Test
+    void aSpanFromBeforeTheFoundingIsRefusedIfARestatementPassedOverTheStartOfItsLevel() {
+        LevelsRig brief = new LevelsRig(List.of(2L, 600L), 2, 100, 1, Map.of(), Map.of(2L, 900L));
+        Window large = Window.containing(600, brief.nowS() - 1200);
+        brief.send(large.startS() + 60, 3);
+        brief.done(new Command.Deploy("levels", null, WITH_LEVELS));
+        assertThat(brief.call(brief.dated("/v1/restate", large).with("with", "levels")))
+                .matches(ApiCall.Reply::isOk);
+
+        assertThat(brief.billed(LevelsRig.usage(large), LEVEL)).isEqualTo(3 * 540);
+        assertThat(brief.call(LevelsRig.usage(new Window(60, large.endS() - 60))))
+                .asString()
+                .startsWith("410")
+                .contains("past its retention");
     }
 
     private Window quietWindowWithALevelOf3() {

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds levels' values to one try at a reply. It takes their changes from the rows that the reply reads anyway, fetches
@@ -44,6 +45,9 @@ final class LevelRead implements AutoCloseable {
 
     /** No checkpoint may be later: a window from then on has not sealed, or its rows are not among the steps. */
     private long sealedUntilS;
+
+    /** Of the smaller windows that have adjustments, and are too early to have rows of their own. */
+    private @Nullable Window firstUnread;
 
     LevelRead(
             ReadServices node,
@@ -142,7 +146,18 @@ final class LevelRead implements AutoCloseable {
         return LevelPlan.inTurn(calls, part -> read(part, plan).thenAccept(earlier -> dependOn(earlier, sealed)))
                 .thenCompose(done ->
                         LevelPlan.inTurn(plan.adjusted(), each -> adjust(each.getKey(), each.getValue(), answer, plan)))
+                .thenCompose(done -> requireUnreadKept(plan, answer))
                 .thenRunAsync(() -> foldSteps(plan, answer, totals), threads);
+    }
+
+    /** Restating passes over an expired window, so its adjustments may give a level that the large window no longer has. */
+    private CompletableFuture<Void> requireUnreadKept(LevelPlan plan, LevelQuery.Answer answer) {
+        if (firstUnread == null
+                || answer.speakers().stream().allMatch(each -> each.meters().isEmpty())) {
+            return CompletableFuture.completedFuture(null);
+        }
+        return read(LevelQuery.Part.of(WindowRun.of(firstUnread)), plan)
+                .thenAccept(read -> read.forEach(LevelRead::requireKept));
     }
 
     private void dependOn(List<WindowRead> earlier, boolean sealed) {
@@ -216,6 +231,11 @@ final class LevelRead implements AutoCloseable {
                 answer.corrected().position(),
                 block -> {
                     steps.add(block.rows(), sizeS, block.position(), plan::checkpointS);
+                    Window window = block.window();
+                    if (sizeS < span.largestS()
+                            && window.startS() < (firstUnread == null ? answer.sinceS() : firstUnread.startS())) {
+                        firstUnread = window;
+                    }
                     requireRoom();
                 },
                 threads);
@@ -227,18 +247,25 @@ final class LevelRead implements AutoCloseable {
         }
     }
 
-    private static void requireReady(WindowRead earlier, boolean sealed) {
-        Window window = earlier.rows().window();
-        String dependence = "this span's levels depend on the window ";
+    private static void requireKept(WindowRead earlier) {
         if (earlier.rows().expired()) {
             throw new Problem(
                     410,
-                    dependence + window + ", which is past its retention; begin at a boundary of the largest windows");
+                    dependenceOn(earlier)
+                            + ", which is past its retention; begin at a boundary of the largest windows");
         }
+    }
+
+    private static String dependenceOn(WindowRead earlier) {
+        return "this span's levels depend on the window " + earlier.rows().window();
+    }
+
+    private static void requireReady(WindowRead earlier, boolean sealed) {
+        requireKept(earlier);
         if (earlier.rows().header() == null || (sealed && !isSealed(earlier))) {
             throw new Problem(
                     503,
-                    dependence + window + ", which is not " + (sealed ? "sealed" : "final")
+                    dependenceOn(earlier) + ", which is not " + (sealed ? "sealed" : "final")
                             + " yet; if this lasts, status says why");
         }
     }
