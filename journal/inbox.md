@@ -97,8 +97,6 @@ The simulator's first runs found no fault in the protocol. `ApplyFuzzTest` found
 ## Known limits
 
 - An inbox that has lost two replicas holds every log, as control does. Since it shares its nodes with an input log, losing *that* log's quorum stops time for all, though other inboxes go on storing.
-  There is no command yet to give an inbox up.
-- While one home is out of reach, an inbox keeps whole requests, also the events that other homes have taken. Copies then stay longer than two minutes, up to the inbox's share of the disk.
-  Logging the lagging home's events again, so that the head of the log can go, would end that.
+  [inbox-outages.md](inbox-outages.md) has how one is given up, and how copies leave the disk while a home is down.
 - A widened tenant's new home asks its former homes about each identity. If one of those is down, it holds the new one's floor too.
 - The runs of one round are joined only where their tables of pieces are equal, and each home's run carries that table whole.

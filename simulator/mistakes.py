@@ -574,6 +574,24 @@ MISTAKES = {
     "inbox: it goes on storing a tenant that floods its home": [
         ("Runs", "barredBuckets.isEmpty() ||", "true ||"),
     ],
+    "inbox: sifting drops the events of a home that stands at their logged_by": [
+        ("Sieve", "floors.of(home) <= loggedByS", "floors.of(home) < loggedByS"),
+    ],
+    "inbox: sifting finds homes by the newest epoch": [
+        ("Sieve", "Hold.upTo(timeline, atS)", "timeline"),
+    ],
+    "inbox: a new leader forgets the leftovers": [
+        ("InboxState", "leftovers.forEach(stored -> courier.add(stored, null));", ""),
+    ],
+    "inbox: it stores more than the logs can take": [
+        ("InboxLeader", "!pace.isOverrun()", "true"),
+    ],
+    "inbox: one that is given up goes on storing": [
+        ("InboxLeader", "|| hold.givenUp().contains(inbox)", ""),
+    ],
+    "inbox: giving it up lets time go before its span is marked": [
+        ("InboxRules", "begun && (command.marked()", "(command.marked()"),
+    ],
     "inbox: it stores what is too early for its home": [
         ("InboxLeader", "timeS + host.settings().maxFutureS()", "timeS + host.settings().maxFutureS() + 3"),
     ],

@@ -120,6 +120,20 @@ groups:
         annotations:
           summary: "One request in a hundred waits over {{ $value | humanizeDuration }} for its ack."
           action: "The dashboard examples/grafana/acks.json names the node that they wait for, and shows its CPU, disk and link."
+      - alert: SwitchyardStoredEventsWait
+        expr: max by (job) (switchyard_inbox_held_seconds) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Windows have waited {{ $value | humanizeDuration }} for stored events, though their senders notice nothing."
+          action: "`switchyard status` names the log that is down or full, or the inbox that has lost two replicas."
+      - alert: SwitchyardInboxFilling
+        expr: switchyard_inbox_backlog_bytes > 0.5 * (switchyard_inbox_limit_bytes > 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "An inbox on {{ $labels.instance }} is over half full. Once all are full, senders wait for the logs again."
+          action: "Bring back the log that `switchyard status` names, or give the nodes more disk."
       - alert: SwitchyardOverloaded
         expr: sum by (job) (rate(switchyard_unjudged_batches_total{outcome="overloaded"}[5m])) > 0 or sum by (job) (rate(switchyard_http_requests_total{route="/v1/events", status="429"}[5m])) > 0
         for: 5m

@@ -39,6 +39,7 @@ import dev.switchyard.server.http.SenderLoops;
 import dev.switchyard.server.inbox.ClientStores;
 import dev.switchyard.server.inbox.Deliveries;
 import dev.switchyard.server.inbox.InboxService;
+import dev.switchyard.server.inbox.Neighbours;
 import dev.switchyard.server.inbox.StoringGateway;
 import dev.switchyard.server.ingest.ClientReach;
 import dev.switchyard.server.ingest.Forwarder;
@@ -237,7 +238,13 @@ public final class Node implements AutoCloseable {
         control.onChange(partitions::timelineChanged);
 
         CompletableFuture<Deliveries.Line> toHomes = new CompletableFuture<>();
-        InboxService inboxes = keep(new InboxService(config.self().name(), settings, control, disk, toHomes::join));
+        InboxService inboxes = keep(new InboxService(
+                new Neighbours(config.self().name(), control, rpc),
+                config.data().resolve("inbox-leftovers"),
+                settings,
+                control,
+                disk,
+                toHomes::join));
         control.onChange(inboxes::controlChanged);
         Path bootFolder =
                 BootFolder.open(config.charter().clusterId(), config.self().name(), config.data());
@@ -268,6 +275,7 @@ public final class Node implements AutoCloseable {
                 "switchyard_task_failures",
                 "Tasks that have thrown since this node started. Each is a bug, and is in its log.",
                 TaskLoop::failures);
+        inboxes.serve(peerPort, metrics);
         addGauges(metrics, disk, memory, partitions);
         if (tls != null) {
             watcher.every(1000, tls::refresh);

@@ -1,14 +1,10 @@
 package dev.switchyard.system;
 
+import static dev.switchyard.system.StoringUser.json;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
 import java.io.File;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Instant;
 import java.util.List;
@@ -23,8 +19,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 @Tag("long")
 class StoredAcksTest {
     private static final int TENANTS = 30;
-    private static final HttpClient HTTP =
-            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
     @RegisterExtension
     static final TestCluster CLUSTER =
@@ -93,17 +87,6 @@ class StoredAcksTest {
     }
 
     private static HttpResponse<String> post(List<?> events) {
-        HttpRequest request = HttpRequest.newBuilder(
-                        CLUSTER.endpoints().urls().get(0).resolve("/v1/events"))
-                .header("Authorization", "Bearer " + CLUSTER.endpoints().token())
-                .header("Content-Type", "application/json")
-                .header("Prefer", "wait=5, Respond-Async")
-                .POST(HttpRequest.BodyPublishers.ofByteArray(Json.encode(events).copy()))
-                .build();
-        return HTTP.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join();
-    }
-
-    private static JsonNode json(HttpResponse<String> reply) {
-        return Json.decode(Bytes.utf8(reply.body()), JsonNode.class);
+        return new StoringUser(CLUSTER).post(CLUSTER.local().names().get(0), events);
     }
 }

@@ -9,14 +9,14 @@ import picocli.CommandLine.Option;
 @Command(
         name = "confirm-restore",
         description = {
-            "Make invoices complete again after a backup was restored, or after declare-current.",
+            "Make invoices complete again after a backup was restored, after declare-current, or after give-up-inbox.",
             "The cluster cannot check what you confirm, and this cannot be undone."
         })
 public final class ConfirmRestoreCommand extends ClusterCommand {
     @Option(
             names = "--corrections",
             description =
-                    "The lost cluster made no backfill or restatement after its backup, and declare-current lost nothing; or you accept the loss.")
+                    "The lost cluster made no backfill or restatement after its backup, declare-current lost nothing, and the events of an inbox that was given up have been sent again; or you accept the loss.")
     private boolean corrections;
 
     @Option(

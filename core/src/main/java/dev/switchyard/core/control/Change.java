@@ -142,6 +142,9 @@ public sealed interface Change {
     /** It has stopped for good, with nothing undelivered. */
     record SignOffInbox(int inbox) implements OfInbox {}
 
+    /** Control has lost entries, and nodes know a later hold or later inboxes than it does. The ledger has recorded that doubt. */
+    record ForgetInboxes(long holdRevision, long inboxesRevision) implements OfInbox {}
+
     /** Drops the jars that no build has used since they were uploaded, an hour ago. */
     record ForgetJars() implements Change {}
 

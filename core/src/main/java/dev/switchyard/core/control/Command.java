@@ -38,6 +38,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Command.ReplaceAfter.class, name = "replace_after"),
     @JsonSubTypes.Type(value = Command.DeclareCurrent.class, name = "declare_current"),
     @JsonSubTypes.Type(value = Command.FinalizeUpgrade.class, name = "finalize_upgrade"),
+    @JsonSubTypes.Type(value = Command.GiveUpInbox.class, name = "give_up_inbox"),
     @JsonSubTypes.Type(value = Command.ConfirmTime.class, name = "confirm_time"),
     @JsonSubTypes.Type(value = Command.Close.class, name = "close"),
     @JsonSubTypes.Type(value = Command.Reopen.class, name = "reopen"),
@@ -286,6 +287,13 @@ public sealed interface Command {
 
     /** Lets log time follow the wall clocks over a jump or a long outage, if they show about this time. */
     record ConfirmTime(Instant time) implements Command {}
+
+    /**
+     * Lets time go on without an inbox.
+     *
+     * @param marked whether the ledger has marked what it may have stored. Only the node that takes the command sets it.
+     */
+    record GiveUpInbox(GroupId inbox, boolean marked) implements Command {}
 
     /** Has the logs take no more events, so that a backup can hold them all. Reads go on. */
     record Close() implements Command {}

@@ -321,10 +321,17 @@ public final class ControlState {
         return new InboxRules(this).mayPlace(owner);
     }
 
+    /** Whether a node that has those revisions knows more than this state. */
+    public boolean isBehindOnInboxes(long holdRevision, long inboxesRevision) {
+        return holdRevision > hold().revision() || inboxesRevision > inboxes.revision();
+    }
+
     /** It goes to the nodes with every change of the timeline. */
     public Hold hold() {
         return new Hold(
-                inboxes.revision() + raised.revision(), inboxes.seats().isEmpty() ? null : raised.knownFloors());
+                inboxes.revision() + raised.revision(),
+                inboxes.seats().isEmpty() ? null : raised.knownFloors(),
+                inboxes.givenUp());
     }
 
     /** The versions that have a new build, and no fence yet against their older ones. */

@@ -2,9 +2,13 @@ package dev.switchyard.core.control;
 
 import dev.switchyard.core.control.cluster.Inboxes;
 import dev.switchyard.core.control.cluster.Inboxes.Seat;
+import dev.switchyard.core.timeline.Floors;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.ClusterVersion;
+import dev.switchyard.protocol.GroupId;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import org.jspecify.annotations.Nullable;
 
 /** The life of an inbox. None of its steps goes on the trail, since each node takes them whenever senders come and go. */
@@ -29,7 +33,15 @@ final class InboxRules {
             retire(List.of(retire.inbox()));
         } else if (change instanceof Change.SignOffInbox drained) {
             state.inboxes = state.inboxes.withSeats(seats -> seats.remove(drained.inbox()));
+        } else if (change instanceof Change.ForgetInboxes forget
+                && state.isBehindOnInboxes(forget.holdRevision(), forget.inboxesRevision())) {
+            state.inboxes = state.inboxes.outdoing(forget.holdRevision());
+            state.note("(cluster)", "give_up_inbox", "all, since control has lost entries", null);
         }
+        closeIfAwaited();
+    }
+
+    private void closeIfAwaited() {
         String closer = state.inboxes.closer();
         if (closer != null && state.inboxes.seats().isEmpty()) {
             cancelClosing();
@@ -40,6 +52,47 @@ final class InboxRules {
     private void place(Change.PlaceInbox place) {
         if (mayPlace(place.owner())) {
             state.inboxes = state.inboxes.with(new Seat(place.owner(), place.processes(), state.timeS(), 0, false));
+        }
+    }
+
+    /**
+     * It takes two steps. The first fixes the span of what the inbox can have promised, and the second lets time go on once the
+     * ledger has marked that span.
+     */
+    Outcome giveUp(Command.GiveUpInbox command, String actor) {
+        GroupId group = command.inbox();
+        Refusal.unless(group != null && group.isInbox(), "name an inbox as `switchyard status` does, such as inbox-7");
+        int inbox = group.inbox();
+        Seat seat = state.inboxes.seats().get(inbox);
+        boolean begun = state.inboxes.givenUp().contains(inbox);
+        if (begun && (command.marked() || seat == null)) {
+            state.inboxes = state.inboxes.withSeats(seats -> seats.remove(inbox));
+            closeIfAwaited();
+            return Outcome.done(group + " is given up", Map.of("inbox", group));
+        }
+        Floors floors = state.hold().knownFloors();
+        if (seat == null || seat.registeredS() == 0) {
+            throw Refusal.because(group + " holds no events: it has delivered them all, or never had any");
+        }
+        if (!begun) {
+            Refusal.unless(
+                    state.timeS() - floors.commonS() > Inboxes.NOTABLE_HOLD_S,
+                    "no inbox holds the windows back, so there is nothing to gain; `switchyard status` names one that does");
+            retire(List.of(inbox));
+            state.inboxes = state.inboxes.withGivenUp(inbox);
+            state.note(actor, "give_up_inbox", group.toString(), null);
+        }
+        long fromS = Math.max(floors.leastS() - Floors.SLACK_S, seat.registeredS());
+        return Outcome.done(
+                group + " stores no more", Map.of("stored_from_s", fromS, "stored_through_s", state.timeS()));
+    }
+
+    /** Its replicas never move, so the removal of two such nodes would lose what it has yet to deliver. */
+    void requireNoneOn(String node) {
+        NavigableMap<Integer, Seat> held = state.inboxes.on(node).seats();
+        if (!held.isEmpty()) {
+            throw Refusal.because(node + " holds a replica of " + GroupId.inbox(held.firstKey())
+                    + ". That ends within seconds of a drain, once every log has had its events");
         }
     }
 

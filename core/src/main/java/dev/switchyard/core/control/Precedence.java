@@ -71,6 +71,7 @@ public record Precedence(Map<String, Long> revisions) {
                 || command instanceof Command.KeepBuild
                 || command instanceof Command.Note
                 || command instanceof Command.DeclareCurrent
+                || command instanceof Command.GiveUpInbox
                 || command instanceof Command.FinalizeUpgrade
                 || command instanceof Command.OpenRestored
                 || command instanceof Command.LastBackups

@@ -222,6 +222,10 @@ final class Rules {
             return recomputes.waive(waive.version(), order);
         } else if (command instanceof Command.OfRestore step) {
             return new RestoreRules(state, actor).decide(step);
+        } else if (command instanceof Command.GiveUpInbox giveUp) {
+            return new InboxRules(state).giveUp(giveUp, actor);
+        } else if (command instanceof Command.RemoveNode remove) {
+            new InboxRules(state).requireNoneOn(remove.node());
         } else if (command instanceof Command.SetRetention) {
             state.logTrimmedS = state.logKeptAfterS();
         }

@@ -52,6 +52,7 @@ public final class InboxLeader {
     private final RunPacker events = new RunPacker();
 
     private final Linger linger = new Linger();
+    private final Pace pace = new Pace();
     private Draft draft = new Draft();
     private long mark;
     private long unappliedBytes;
@@ -86,9 +87,12 @@ public final class InboxLeader {
      */
     public int store(Bytes run, @Nullable PieceTable pieces, long nowMs, Consumer<Receipt> reply) {
         askedAtMs = nowMs;
-        if (!isOpen() || timeS == 0 || !hasRoomFor(run)) {
+        if (!isOpen() || timeS == 0 || !hasRoom()) {
             reply.accept(Receipt.nothing());
             return 0;
+        }
+        if (run.length() > EventFormat.MAX_RUN_BYTES) {
+            return storeNone(reply);
         }
         // Its home reaches this inbox's time, and judges the event no later than at logged_by.
         long earliest =
@@ -96,8 +100,7 @@ public final class InboxLeader {
         long latest = EventFormat.nanos(timeS + host.settings().maxFutureS(), 0);
         Runs.Part timely = Runs.pick(run, pieces, earliest, latest, courier.floods.pausedBuckets(nowMs), events);
         if (timely.count() == 0) {
-            reply.accept(Receipt.nothing());
-            return 0;
+            return storeNone(reply);
         }
         draft.waiting.add(new Waiting(timely.places(), reply));
         linger.arrived(nowMs);
@@ -109,8 +112,14 @@ public final class InboxLeader {
         return timely.count();
     }
 
-    private boolean hasRoomFor(Bytes run) {
-        return run.length() <= EventFormat.MAX_RUN_BYTES
+    /** Nor would another inbox. */
+    private int storeNone(Consumer<Receipt> reply) {
+        reply.accept(new Receipt(new BitSet(), timeS + Floors.SLACK_S, false));
+        return 0;
+    }
+
+    private boolean hasRoom() {
+        return !pace.isOverrun()
                 && unappliedBytes < MAX_UNAPPLIED_BYTES
                 && applied.keptBytes() + unappliedBytes < host.limits().diskBytes()
                 && applied.keptEntries() < MAX_KEPT_ENTRIES;
@@ -134,12 +143,21 @@ public final class InboxLeader {
             nextS = Math.max(nextS, timeline.timeS());
         }
         boolean stops = (seat != null && seat.retired())
+                || inboxes.hasSignedOff(inbox)
+                || hold.givenUp().contains(inbox)
                 || nowMs - askedAtMs > host.limits().idleMs();
         if (nowMs >= entryDueMs()) {
             linger.waited(host.lingerMs(), nowMs);
             append(nowMs);
         } else if (!events.isEmpty() && (nextS > timeS || stops)) {
             append(nowMs);
+        }
+        if (nextS > timeS && timeline.timeS() > 0) {
+            pace.look(
+                    nextS,
+                    courier.floors(nextS + Floors.SLACK_S),
+                    hold.knownFloors(),
+                    timeline.routing().logs(host.settings()));
         }
         timeS = nextS;
         stopping |= stops;

@@ -38,7 +38,10 @@ public record Flaw(
         UNREPLACED("%s may have rows of a replaced build, since a recompute was abandoned or had no log for it"),
         UNLISTED_BACKFILLS(
                 "%s lacks any accepted backfill that was not an adjustment yet at the backup, which releases up to 0.4 did not record."
-                        + " If none was waiting, as behind a stuck job, or you accept that, run `switchyard confirm-restore --backfills`");
+                        + " If none was waiting, as behind a stuck job, or you accept that, run `switchyard confirm-restore --backfills`"),
+        LOST_INBOX(
+                "%s may lack stored events, since their inbox was given up. Have senders send them again, with backfill."
+                        + " After that, or if you accept the loss, run `switchyard confirm-restore --corrections`");
 
         private final String words;
 
@@ -64,6 +67,13 @@ public record Flaw(
     /** For a log or a ledger that may have lost its last entries, which can have corrected any earlier window. */
     public static Flaw ofDeclaredDisk(long nowS, Settings settings) {
         return new Flaw(Cause.DECLARED_DISK, allBefore(nowS + settings.maxFutureS() + 1, settings), true, null);
+    }
+
+    /** For an inbox that may not have delivered what it stored between those ticks, both included. */
+    public static Flaw ofLostInbox(long fromS, long throughS, Settings settings) {
+        Cells cells = Cells.overlapping(
+                fromS - settings.latenessS(), throughS + settings.maxFutureS() + 1, settings.windowsS(), Tenants.ALL);
+        return new Flaw(Cause.LOST_INBOX, cells, true, null);
     }
 
     private static Cells allBefore(long timeS, Settings settings) {
@@ -97,12 +107,13 @@ public record Flaw(
         return cause == Cause.LATER_CORRECTIONS
                 || cause == Cause.RESENDS
                 || cause == Cause.UNLISTED_BACKFILLS
-                || cause == Cause.DECLARED_DISK;
+                || cause == Cause.DECLARED_DISK
+                || cause == Cause.LOST_INBOX;
     }
 
     /** Those of a restore do not, since the lost cluster has a doubt of its own. */
     public boolean castsDoubtOnLevels() {
-        return !awaitsWord() || cause == Cause.DECLARED_DISK;
+        return !awaitsWord() || cause == Cause.DECLARED_DISK || cause == Cause.LOST_INBOX;
     }
 
     public Flaw with(Cells others) {

@@ -1,5 +1,8 @@
 package dev.switchyard.core.timeline;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.switchyard.protocol.ClusterVersion;
 import java.util.List;
 import java.util.Objects;
@@ -11,9 +14,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param revision of two, the higher is the later
  * @param floors null while there is no inbox, and so nothing to wait for
+ * @param givenUp the inboxes that nothing waits for any more. They hear of it here, so no later than of the next tick.
  */
-public record Hold(long revision, @Nullable Floors floors) {
+public record Hold(
+        long revision,
+        @Nullable Floors floors,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Integer> givenUp) {
     public static final Hold NONE = new Hold(0, null);
+
+    public Hold(long revision, @Nullable Floors floors) {
+        this(revision, floors, List.of());
+    }
 
     public Hold newest(Hold other) {
         return other.revision > revision ? other : this;

@@ -4,7 +4,9 @@ import static dev.switchyard.core.RandomEvents.NOW_S;
 import static dev.switchyard.core.inbox.InboxRig.SEAT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.control.cluster.Inboxes;
 import dev.switchyard.core.timeline.Floors;
+import dev.switchyard.core.timeline.Hold;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
@@ -16,6 +18,33 @@ class InboxLeaderTest {
     private static final long NOW = EventFormat.nanos(NOW_S, 0);
 
     private InboxRig rig = new InboxRig();
+
+    @Test
+    void itStoresNoMoreWhileMostHomesFallBehind() {
+        for (int second = 0; second < 4; second++) {
+            assertThat(rig.store(InboxRig.tenantOf(0)) && rig.store(InboxRig.tenantOf(1)))
+                    .isTrue();
+            rig.round(InboxRig::down);
+            rig.floors = rig.released();
+            rig.tick(1);
+        }
+        assertThat(rig.store("any")).isFalse();
+
+        rig.round(InboxRig::accepting);
+        rig.tick(1);
+        assertThat(rig.store("any")).isTrue();
+    }
+
+    @Test
+    void oneThatIsGivenUpStopsBeforeItStoresWithALaterTime() {
+        rig.leader.poll(
+                rig.timeline.withTick(rig.timeline.timeS() + 1),
+                new Hold(2, null, List.of(0)),
+                Inboxes.NONE.with(rig.seat),
+                0);
+
+        assertThat(rig.store("any")).isFalse();
+    }
 
     @Test
     void itStoresOnlyWhatIsInTimeFromItsOwnTimeUntilLoggedBy() {

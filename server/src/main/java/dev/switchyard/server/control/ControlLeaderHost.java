@@ -2,6 +2,7 @@ package dev.switchyard.server.control;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.switchyard.core.Messages;
+import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
@@ -59,6 +60,7 @@ final class ControlLeaderHost {
     private final ChunkShelf shelf;
     private final ControlLeader leader;
     private final LostDecisions lost;
+    private final LostInboxes lostInboxes;
     private final ScheduledExecutorService loop = Loops.start("control-leader");
     private final View.Writer writer = new View.Writer();
     private final Set<CompletableFuture<Bytes>> calls = ConcurrentHashMap.newKeySet();
@@ -85,6 +87,7 @@ final class ControlLeaderHost {
         this.shelf = shelf;
         widenFromEvents = WIDEN_FROM_EVENTS_PER_S * Traffic.spanS(charter.settings());
         lost = new LostDecisions(replica);
+        lostInboxes = new LostInboxes(state, charter.settings(), replica, ledger, this::post, this::propose);
         leader = new ControlLeader(charter, state, clock, this::append, lost::forbid, Loops.nowMs());
         post(this::wake);
         askWhile(leader::watchesLedger, ASK_LEDGER_EVERY_MS, () -> askSummary(LEDGER_WAIT_MS));
@@ -119,6 +122,7 @@ final class ControlLeaderHost {
                 throw new RpcException(RpcException.Kind.DENIED, objection);
             }
             lost.compare(view().position(), poll.beat().member().name(), poll.has());
+            lostInboxes.compare(poll.has());
             Held call = new Held(poll.beat().member().name(), poll.has(), receivedMs, reply);
             if (view().isAheadOf(poll.has()) || asked.stream().anyMatch(status -> status.sinceMs() > receivedMs)) {
                 answer(call);
@@ -367,6 +371,10 @@ final class ControlLeaderHost {
                 }
             }
         };
+    }
+
+    private void propose(Change change) {
+        leader.propose(change);
     }
 
     private View view() {

@@ -405,6 +405,13 @@ public final class ControlPlane implements ClusterLink, InboxLink, ControlClient
         if (command instanceof Command.DeclareCurrent declare) {
             return declareCurrent(declare, request);
         }
+        if (command instanceof Command.GiveUpInbox giveUp) {
+            return LostInboxes.giveUp(
+                    giveUp.inbox(),
+                    ledger,
+                    config.charter().settings(),
+                    step -> order(step, new Request(UUID.randomUUID().toString(), grant.name(), step)));
+        }
         return ArchiveClaim.objection(command, config.charter(), fedTimeline())
                 .thenCompose(objection -> objection.isEmpty()
                         ? order(command, request)

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** One {@code declare-current} on its node. An input log that gives entries up goes on only once the ledger has marked their windows. */
+/** One {@code declare-current} on its node. An input log or an inbox that gives entries up goes on only once the ledger has marked their windows. */
 final class Declaration {
     private final Command.DeclareCurrent command;
     private final LocalReplicas local;
@@ -35,7 +35,8 @@ final class Declaration {
             if ((command.group() == null || group.equals(command.group()))
                     && (replica.status().lost()
                             || !replica.status().waitingFor().isEmpty())) {
-                (group.isPartition() && local.lacksEntries(group) ? lacking : intact).put(group, replica);
+                ((group.isPartition() || group.isInbox()) && local.lacksEntries(group) ? lacking : intact)
+                        .put(group, replica);
                 unproven |= !group.equals(GroupId.CONTROL) && local.mayLackEntries(group);
             }
         });

@@ -54,6 +54,7 @@ final class LostDecisions {
         return arePossible()
                 && !(change instanceof Change.Joined
                         || change instanceof Change.Moves
-                        || change instanceof Change.Born);
+                        || change instanceof Change.Born
+                        || (change instanceof Change.OfInbox && !(change instanceof Change.PlaceInbox)));
     }
 }

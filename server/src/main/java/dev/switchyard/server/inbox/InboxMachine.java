@@ -17,28 +17,18 @@ import dev.switchyard.server.partition.EntryBudget;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.ReplicaLog;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs an {@link InboxState} on a replica's log, and its {@link InboxLeader} while the replica leads. */
 final class InboxMachine implements ReplicatedMachine, InboxHost {
-    private static final Logger LOG = LoggerFactory.getLogger(InboxMachine.class);
-
-    static final String STATE_FILE = "inbox.state";
-
-    /** Each trim syncs a few files. */
-    private static final long TRIM_EVERY_MS = 5000;
-
     final Replica replica;
 
     private final int inbox;
@@ -46,11 +36,10 @@ final class InboxMachine implements ReplicatedMachine, InboxHost {
     private final Loop loop;
     private final Log log;
     private final Deliveries deliveries;
-    private InboxState state = new InboxState();
+    private @Nullable KeptEntries entries;
     private @Nullable InboxLeader leader;
     private @Nullable ScheduledFuture<?> timer;
     private long timerAtMs = Long.MAX_VALUE;
-    private long trimAtMs;
     private volatile boolean open;
 
     InboxMachine(int inbox, Replica replica, InboxService node) {
@@ -64,13 +53,10 @@ final class InboxMachine implements ReplicatedMachine, InboxHost {
 
     @Override
     public void restore(@Nullable Path snapshot, long index) throws IOException {
-        InboxState restored = snapshot == null
-                ? new InboxState()
-                : new InboxState(
-                        new InboxState.TrimPoint(index, Bytes.of(Files.readAllBytes(snapshot.resolve(STATE_FILE)))));
+        KeptEntries restored = new KeptEntries(replica, node, snapshot, index);
         loop.await(() -> {
-            follow();
-            state = restored;
+            drop();
+            entries = restored;
         });
     }
 
@@ -82,7 +68,7 @@ final class InboxMachine implements ReplicatedMachine, InboxHost {
     @Override
     public void apply(long index, Bytes entry) {
         loop.awaitOnEitherThread(() -> {
-            state.apply(index, entry);
+            state().apply(index, entry);
             poll();
         });
     }
@@ -92,7 +78,7 @@ final class InboxMachine implements ReplicatedMachine, InboxHost {
         loop.await(() -> {
             follow();
             if (leading) {
-                leader = state.lead(inbox, this, ThreadLocalRandom.current().nextLong(), Loop.nowMs());
+                leader = state().lead(inbox, this, ThreadLocalRandom.current().nextLong(), Loop.nowMs());
                 poll();
             }
         });
@@ -101,13 +87,27 @@ final class InboxMachine implements ReplicatedMachine, InboxHost {
     private void follow() {
         open = false;
         leader = null;
-        state.follow();
+        if (entries != null) {
+            entries.state.follow();
+        }
+    }
+
+    private void drop() {
+        follow();
+        if (entries != null) {
+            entries.close();
+            entries = null;
+        }
+    }
+
+    private InboxState state() {
+        return Objects.requireNonNull(entries).state;
     }
 
     @Override
     public void close(boolean removed) {
         node.closed(inbox, this);
-        leading(false);
+        loop.await(this::drop);
     }
 
     /** Any thread may ask. */
@@ -176,18 +176,15 @@ final class InboxMachine implements ReplicatedMachine, InboxHost {
         return leader == null ? null : leader.release();
     }
 
-    void trimIfDue() {
-        InboxState.TrimPoint point = Loop.nowMs() < trimAtMs
-                ? null
-                : state.takeTrimPoint(node.link.hold().knownFloors());
-        if (point != null) {
-            trimAtMs = Loop.nowMs() + TRIM_EVERY_MS;
-            var unused = replica.trim(point.index(), snapshotOf(point.snapshot()));
+    void shrink() {
+        if (entries != null) {
+            entries.shrink();
         }
     }
 
-    static Replica.SnapshotWriter snapshotOf(Bytes state) {
-        return folder -> Files.write(folder.resolve(STATE_FILE), state.copy());
+    /** Of events that some home may lack. */
+    long keptBytes() {
+        return entries == null ? 0 : entries.state.keptBytes();
     }
 
     @Override
@@ -216,29 +213,9 @@ final class InboxMachine implements ReplicatedMachine, InboxHost {
     }
 
     @Override
-    public void read(List<Long> indexes, Consumer<List<Bytes>> entries) {
-        var unused =
-                CompletableFuture.supplyAsync(() -> read(indexes), node.files).thenAcceptAsync(entries, loop);
-    }
-
-    private List<Bytes> read(List<Long> indexes) {
-        List<Bytes> found = new ArrayList<>();
-        try {
-            while (found.size() < indexes.size()) {
-                int before = found.size();
-                for (Replica.Entry entry : replica.read(indexes.get(before), Replica.GATHERED_BYTES)) {
-                    if (found.size() < indexes.size() && entry.index() == indexes.get(found.size())) {
-                        found.add(entry.bytes());
-                    }
-                }
-                if (found.size() == before) {
-                    return List.of();
-                }
-            }
-            return found;
-        } catch (IOException | RuntimeException e) {
-            LOG.warn("Cannot read inbox {} back, and will try again: {}", inbox, e.toString());
-            return List.of();
-        }
+    public void read(List<Long> indexes, Consumer<List<Bytes>> reply) {
+        KeptEntries from = Objects.requireNonNull(entries);
+        var unused = CompletableFuture.supplyAsync(() -> from.read(indexes), node.files)
+                .thenAcceptAsync(reply, loop);
     }
 }

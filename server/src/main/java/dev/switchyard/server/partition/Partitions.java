@@ -127,6 +127,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
     private final ExecutorService dropper = Pools.start("list-room", 1, Thread.NORM_PRIORITY);
     private final Map<Integer, PartitionMachine> machines = new ConcurrentHashMap<>();
     private final AtomicInteger opened = new AtomicInteger();
+    private final Overdraft overdraft = new Overdraft();
     private final AtomicLong heldBytes = new AtomicLong();
     private final long maxHeldBytes = Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 16);
 
@@ -219,17 +220,31 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
         return submit(partition, events, Intake.LIVE);
     }
 
-    /** For an encoded {@link Delivery}. Without room, the log takes it only once it is due, and only if it can write at all. */
+    /**
+     * For an encoded {@link Delivery}. A full log takes it while its {@link Overdraft} lasts. After that, one whose followers' disks
+     * are full leaves it in the inbox, and any other has the inbox stop storing, and takes only what is due.
+     */
     public CompletableFuture<Verdicts> deliver(int partition, Bytes encoded) {
         Delivery delivery = Delivery.decode(partition, encoded);
         PartitionMachine machine = leading(partition);
-        if (machine == null || machine.followersLackRoom()) {
-            return CompletableFuture.completedFuture(
-                    Verdicts.of(machine == null ? Verdicts.Outcome.NOT_LEADER : Verdicts.Outcome.OVERLOADED));
+        if (machine == null) {
+            return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NOT_LEADER));
         }
-        return isFull(partition) && !delivery.due()
-                ? CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.NO_ROOM))
-                : submit(partition, Delivery.datedIn(encoded), delivery.events(), delivery.intake());
+        boolean disksAreFull = machine.followersLackRoom();
+        if (!disksAreFull && !isFull(partition)) {
+            overdraft.settle(partition);
+        } else if (!overdraws(partition, encoded.length(), disksAreFull) && (disksAreFull || !delivery.due())) {
+            return CompletableFuture.completedFuture(
+                    Verdicts.of(disksAreFull ? Verdicts.Outcome.OVERLOADED : Verdicts.Outcome.NO_ROOM));
+        }
+        return submit(partition, Delivery.datedIn(encoded), delivery.events(), delivery.intake());
+    }
+
+    private boolean overdraws(int partition, int bytes, boolean disksAreFull) {
+        long limitBytes = disksAreFull || shared.disk.isLow()
+                ? Overdraft.ofDisk(shared.disk.report().reserveBytes())
+                : Overdraft.ofMemory(shared.disk.totalBytes());
+        return overdraft.tryTake(partition, bytes, limitBytes, this::leads);
     }
 
     /** For the events of an archive. */
@@ -285,7 +300,7 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
             return CompletableFuture.completedFuture(Verdicts.of(Verdicts.Outcome.OVERLOADED));
         }
         // A log's load must not depend on how many of its runs come packed, or it would change with its leader's place.
-        int bytes = intake == Intake.LIVE ? PackedRun.weight(events) : events.length();
+        int bytes = intake == Intake.LIVE || intake.isFromInbox() ? PackedRun.weight(bare) : events.length();
         heldBytes.addAndGet(bytes);
         long askedMs = Loop.nowMs();
         gauge.asked(partition, bytes);

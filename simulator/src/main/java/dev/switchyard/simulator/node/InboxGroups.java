@@ -2,7 +2,6 @@ package dev.switchyard.simulator.node;
 
 import dev.switchyard.core.control.cluster.Inboxes;
 import dev.switchyard.core.inbox.InboxHost;
-import dev.switchyard.core.inbox.InboxState;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.simulator.world.ModelLog;
 import java.util.List;
@@ -18,12 +17,12 @@ public final class InboxGroups {
     /** The logs that no inbox can reach. */
     public final Set<Integer> cutOffHomes = new TreeSet<>();
 
-    private final Map<Integer, ModelLog<InboxState.TrimPoint>> logs = new TreeMap<>();
+    private final Map<Integer, ModelLog<InboxReplica.Snapshot>> logs = new TreeMap<>();
 
     /** All three replicas are there once any node has heard of the inbox. */
     void found(int inbox, Inboxes.Seat seat, Cluster cluster) {
         if (!logs.containsKey(inbox)) {
-            var log = new ModelLog<InboxState.TrimPoint>(GroupId.inbox(inbox), cluster.world, 0, entry -> {});
+            var log = new ModelLog<InboxReplica.Snapshot>(GroupId.inbox(inbox), cluster.world, 0, entry -> {});
             logs.put(inbox, log);
             cluster.nodes.stream()
                     .filter(node -> seat.nodes().contains(node.machine.name))
@@ -32,7 +31,7 @@ public final class InboxGroups {
     }
 
     /** Those of the inboxes that control has now. */
-    public List<ModelLog<InboxState.TrimPoint>> logsOf(Inboxes inboxes) {
+    public List<ModelLog<InboxReplica.Snapshot>> logsOf(Inboxes inboxes) {
         return inboxes.seats().keySet().stream()
                 .filter(logs::containsKey)
                 .map(logs::get)

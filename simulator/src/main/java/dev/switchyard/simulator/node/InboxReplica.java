@@ -6,17 +6,25 @@ import dev.switchyard.core.inbox.InboxHost;
 import dev.switchyard.core.inbox.InboxLeader;
 import dev.switchyard.core.inbox.InboxState;
 import dev.switchyard.core.inbox.Receipt;
+import dev.switchyard.core.inbox.Sieve;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.simulator.world.ModelLog;
 import dev.switchyard.simulator.world.Replica;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Hosts {@link InboxState} and, while it leads, {@link InboxLeader}. */
-public final class InboxReplica extends Replica<InboxState.TrimPoint> {
+public final class InboxReplica extends Replica<InboxReplica.Snapshot> {
+    /** @param leftovers by index */
+    public record Snapshot(InboxState.TrimPoint point, NavigableMap<Long, Bytes> leftovers) {}
+
     final int inbox;
 
     private final Node node;
@@ -24,9 +32,10 @@ public final class InboxReplica extends Replica<InboxState.TrimPoint> {
     private InboxState state = new InboxState();
     private @Nullable InboxLeader leader;
     private final Alarm alarm = new Alarm(machine, this::poll);
+    private NavigableMap<Long, Bytes> leftovers = new TreeMap<>();
     private boolean deleted;
 
-    InboxReplica(Node node, ModelLog<InboxState.TrimPoint> log) {
+    InboxReplica(Node node, ModelLog<Snapshot> log) {
         super(node.machine, log);
         this.node = node;
         inbox = log.group.inbox();
@@ -34,21 +43,39 @@ public final class InboxReplica extends Replica<InboxState.TrimPoint> {
     }
 
     @Override
-    protected void restore(InboxState.@Nullable TrimPoint snapshot, boolean ownDisk) {
+    protected void restore(@Nullable Snapshot snapshot, boolean ownDisk) {
         leader = null;
         alarm.clear();
-        state = snapshot == null ? new InboxState() : new InboxState(snapshot);
+        state = snapshot == null ? new InboxState() : new InboxState(snapshot.point);
+        leftovers = snapshot == null ? new TreeMap<>() : new TreeMap<>(snapshot.leftovers);
+        leftovers.forEach(state::recall);
     }
 
     @Override
     protected void apply(long index, Bytes entry) {
         state.apply(index, entry);
         poll();
+        sift();
         InboxState.TrimPoint point =
                 world.chance(0.3) ? state.takeTrimPoint(node.hold().knownFloors()) : null;
         if (point != null) {
-            trim(point.index(), point);
+            leftovers.headMap(state.firstKeptIndex()).clear();
+            trim(point.index(), new Snapshot(point, new TreeMap<>(leftovers)));
         }
+    }
+
+    /** At once, where a real node waits for a while. */
+    private void sift() {
+        Sieve sieve = new Sieve(node.timeline(), node.hold().knownFloors(), node.cluster.charter.settings());
+        Map<Long, Bytes> left = new TreeMap<>();
+        state.toSift(sieve, 0, Long.MAX_VALUE).forEach(index -> left.put(index, sieve.leftoverOf(log.get(index))));
+        leftovers.putAll(left);
+        state.sifted(left);
+    }
+
+    /** Null if it is gone. */
+    private @Nullable Bytes entryAt(long index) {
+        return leftovers.containsKey(index) || index <= trimmedIndex() ? leftovers.get(index) : log.get(index);
     }
 
     @Override
@@ -135,9 +162,11 @@ public final class InboxReplica extends Replica<InboxState.TrimPoint> {
             machine.after(
                     world.hopMs(),
                     () -> entries.accept(
-                            indexes.get(0) <= trimmedIndex()
+                            indexes.stream().anyMatch(index -> entryAt(index) == null)
                                     ? List.of()
-                                    : indexes.stream().map(log::get).toList()));
+                                    : indexes.stream()
+                                            .map(index -> Objects.requireNonNull(entryAt(index)))
+                                            .toList()));
         }
     }
 }

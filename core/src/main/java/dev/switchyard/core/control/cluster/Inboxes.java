@@ -1,10 +1,14 @@
 package dev.switchyard.core.control.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +17,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param placed how many there have been, and so the next one's number
  * @param closer who has asked to close the cluster, while that waits for the last inbox to sign off
+ * @param givenUp those that an operator has given up, which may not know it yet
  */
 public record Inboxes(
         long revision,
         int placed,
         NavigableMap<Integer, Seat> seats,
-        @Nullable String closer) {
-    public static final Inboxes NONE = new Inboxes(0, 0, new TreeMap<>(), null);
+        @Nullable String closer,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Integer> givenUp) {
+    public static final Inboxes NONE = new Inboxes(0, 0, new TreeMap<>(), null, List.of());
+
+    /** Longer than an election, and the first report after it. */
+    public static final long NOTABLE_HOLD_S = 10;
+
+    /** More inboxes, and more revisions, than one node can have heard of beyond another. */
+    private static final int LEAP = 1_000_000;
 
     /**
      * @param owner the node that asked for it, and should lead it
@@ -61,17 +75,31 @@ public record Inboxes(
     public Inboxes with(Seat next) {
         NavigableMap<Integer, Seat> more = new TreeMap<>(seats);
         more.put(placed, next);
-        return new Inboxes(revision + 1, placed + 1, more, closer);
+        return new Inboxes(revision + 1, placed + 1, more, closer, givenUp);
     }
 
     public Inboxes withSeats(Consumer<NavigableMap<Integer, Seat>> change) {
         NavigableMap<Integer, Seat> changed = new TreeMap<>(seats);
         change.accept(changed);
-        return changed.equals(seats) ? this : new Inboxes(revision + 1, placed, changed, closer);
+        return changed.equals(seats) ? this : new Inboxes(revision + 1, placed, changed, closer, givenUp);
     }
 
     public Inboxes withCloser(@Nullable String actor) {
-        return new Inboxes(revision + 1, placed, seats, actor);
+        return new Inboxes(revision + 1, placed, seats, actor, givenUp);
+    }
+
+    public Inboxes withGivenUp(int inbox) {
+        return new Inboxes(
+                revision + 1,
+                placed,
+                seats,
+                closer,
+                Stream.concat(givenUp.stream(), Stream.of(inbox)).distinct().toList());
+    }
+
+    /** With none, and newer than any that nodes may know from decisions that control has lost. */
+    public Inboxes outdoing(long knownRevision) {
+        return new Inboxes(Math.max(revision, knownRevision) + LEAP, placed + LEAP, new TreeMap<>(), closer, givenUp);
     }
 
     /** All that a node needs to hear, which does not grow with the cluster. */
@@ -87,6 +115,6 @@ public record Inboxes(
     }
 
     private Inboxes withOnly(NavigableMap<Integer, Seat> some) {
-        return new Inboxes(revision, placed, some, closer);
+        return new Inboxes(revision, placed, some, closer, givenUp);
     }
 }

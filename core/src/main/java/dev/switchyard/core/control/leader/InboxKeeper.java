@@ -3,6 +3,7 @@ package dev.switchyard.core.control.leader;
 import dev.switchyard.core.control.Change;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.cluster.InboxNews;
+import dev.switchyard.core.control.cluster.Inboxes;
 import dev.switchyard.core.control.cluster.Inboxes.Seat;
 import dev.switchyard.core.control.cluster.NodeReports;
 import dev.switchyard.core.timeline.Floors;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives nodes the inboxes that they ask for, and turns what those release into floors. */
@@ -27,9 +29,6 @@ final class InboxKeeper {
 
     /** An inbox that has lost a replica is replaced, since the loss of a second would hold every log. */
     private static final long REPLACE_AFTER_MS = 10_000;
-
-    /** Longer than an election, and the first report after it. */
-    private static final long NOTABLE_HOLD_S = 10;
 
     private static final int MOST_WARNINGS = 5;
 
@@ -94,17 +93,21 @@ final class InboxKeeper {
     List<String> warnings() {
         long heldS = state.hold().knownFloors().commonS();
         return state.inboxes().seats().entrySet().stream()
-                .filter(each -> each.getValue().registeredS() > 0 && state.timeS() - heldS > NOTABLE_HOLD_S)
+                .filter(each -> each.getValue().registeredS() > 0 && state.timeS() - heldS > Inboxes.NOTABLE_HOLD_S)
                 .filter(each ->
                         released.getOrDefault(each.getKey(), Floors.all(0)).commonS() <= heldS)
                 .limit(MOST_WARNINGS)
-                .map(each ->
-                        "%s may have stored events that no log has yet, so every window has waited for it for %s. It needs two of %s."
-                                .formatted(
-                                        GroupId.inbox(each.getKey()),
-                                        Durations.format(state.timeS() - heldS),
-                                        String.join(", ", each.getValue().nodes())))
+                .map(each -> warning(each.getKey(), each.getValue(), state.timeS() - heldS))
                 .toList();
+    }
+
+    private String warning(int inbox, Seat seat, long heldForS) {
+        String remedy = state.inboxes().givenUp().contains(inbox)
+                ? "Giving it up did not finish. Run `switchyard give-up-inbox %1$s --yes` again."
+                : "It needs two of %3$s. If no two can come back, see `switchyard give-up-inbox --help`.";
+        return ("%1$s may have stored events that no log has yet, so every window has waited for it for %2$s. "
+                        + remedy)
+                .formatted(GroupId.inbox(inbox), Durations.format(heldForS), String.join(", ", seat.nodes()));
     }
 
     /** What is called for since the last look. Nodes repeat their news, so a lost change needs no retry. */
@@ -128,9 +131,21 @@ final class InboxKeeper {
     private boolean isSpent(Seat seat, boolean ownerWants, long nowMs) {
         boolean isOverdue = state.timeS() - seat.placedS() > OPENS_WITHIN_S;
         return (isOverdue && (ownerWants || seat.registeredS() == 0))
-                || seat.processes().keySet().stream()
-                        .anyMatch(node ->
-                                state.roster().draining(node) || census.silentMs(node, nowMs) > REPLACE_AFTER_MS);
+                || isUnfit(seat.owner(), nowMs)
+                || (seat.processes().keySet().stream().anyMatch(node -> isUnfit(node, nowMs))
+                        && fitGroups(nowMs).findAny().isPresent());
+    }
+
+    private boolean isUnfit(String node, long nowMs) {
+        return state.roster().draining(node)
+                || census.silentMs(node, nowMs) > REPLACE_AFTER_MS
+                || census.diskLow(node, nowMs);
+    }
+
+    /** Without any, as on three nodes with one down, an inbox on two replicas is the best that there can be. */
+    private Stream<Map.Entry<GroupId, List<String>>> fitGroups(long nowMs) {
+        return state.roster().placement().entrySet().stream()
+                .filter(group -> group.getValue().stream().allMatch(node -> canHold(node, nowMs)));
     }
 
     /** On the nodes of another group, so that no new pair of failures can hold time. */

@@ -1,0 +1,60 @@
+package dev.switchyard.core.inbox;
+
+import dev.switchyard.core.timeline.Floors;
+import java.util.ArrayDeque;
+import java.util.stream.IntStream;
+
+/**
+ * Notices that an inbox stores more than the logs can take. It must then leave events to the usual path, whose queues slow their
+ * senders down. Otherwise windows would fall behind for as long as the disk lasts. No log's meaning depends on it.
+ *
+ * <p>It goes by the median home, so a few that are down or slow stop nobody.
+ */
+final class Pace {
+    /** In seconds since the oldest undelivered event was stored. Less than this comes from an election or a pause. */
+    private static final long BEHIND_S = 4;
+
+    /** A backlog that has shrunk over so many ticks is from an outage that has ended. */
+    private static final int TREND_TICKS = 5;
+
+    /** Floors that stand still for so many ticks wait for an inbox that is lost. Under overload they creep. */
+    private static final int STUCK_TICKS = 3;
+
+    /** The age at each of the last ticks. */
+    private final ArrayDeque<Long> agesS = new ArrayDeque<>();
+
+    private long heldAtS;
+    private long stillTicks;
+    private boolean isOverrun;
+
+    /**
+     * Call it once for each tick.
+     *
+     * @param own this inbox's floors
+     * @param all those of all inboxes together
+     */
+    void look(long timeS, Floors own, Floors all, int logs) {
+        long commonS = all.commonS();
+        stillTicks = commonS > heldAtS ? 0 : stillTicks + 1;
+        heldAtS = commonS;
+        long medianS = IntStream.range(0, logs)
+                .mapToLong(own::of)
+                .sorted()
+                .skip(logs / 2)
+                .findFirst()
+                .orElseThrow();
+        long ageS = timeS + Floors.SLACK_S - medianS;
+        // Homes that wait for another inbox take little, which says nothing of what they could take.
+        boolean waits = stillTicks >= STUCK_TICKS && medianS > commonS;
+        isOverrun = !waits && ageS >= BEHIND_S && !agesS.isEmpty() && ageS >= agesS.element();
+        // After a long wait, they get some ticks in which to show that they catch up.
+        agesS.add(waits && stillTicks > 2 * TREND_TICKS ? Long.MAX_VALUE : ageS);
+        if (agesS.size() > TREND_TICKS) {
+            agesS.remove();
+        }
+    }
+
+    boolean isOverrun() {
+        return isOverrun;
+    }
+}
