@@ -49,6 +49,12 @@ public interface Replica {
     CompletableFuture<Void> trim(long index, SnapshotWriter writer);
 
     /**
+     * As {@link #trim}, for a follower that is short of disk. At the index of the current snapshot, it takes that one's place
+     * if it is smaller by enough to be worth restoring the machine, as it then does.
+     */
+    CompletableFuture<Void> shrinkSnapshot(long index, SnapshotWriter writer);
+
+    /**
      * Says that the machine has met damage in one of its files, or a full disk. The replica checks its snapshot and restores again. If
      * the snapshot is damaged too, it first takes a peer's, and keeps its log meanwhile.
      */

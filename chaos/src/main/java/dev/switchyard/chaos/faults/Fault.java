@@ -38,6 +38,8 @@ public enum Fault {
     FULL_DISK,
     /** The same on two or three nodes at once, so that no peer makes up for what they lose. */
     FULL_DISKS,
+    /** The node comes back with memory for next to no identities. Its logs must move to the others, if there are three. */
+    LITTLE_MEMORY,
     /** The node can open no further file or connection. */
     NO_DESCRIPTORS,
     /** One node's clock is 90 s off, also while another is down. */

@@ -12,6 +12,9 @@ public interface Machines {
     /** Does nothing if it runs. */
     void start(String node, Duration clockOffset);
 
+    /** Of a node that is down, until it next ends. */
+    void startWithMemoryFor(String node, long identities);
+
     /** Chooses what its next start runs: this release, or the one that the cluster is upgraded from. */
     void install(String node, boolean thisRelease);
 

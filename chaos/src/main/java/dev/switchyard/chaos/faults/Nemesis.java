@@ -36,6 +36,7 @@ public final class Nemesis {
     private static final long VOTED_OUT_MS = 15_000;
     private static final long BORNE_MS = 14_000;
     private static final long MAX_AIM_MS = 10_000;
+    private static final long FEW_IDENTITIES = 1;
     private static final long POLL_MS = 250;
 
     private interface Action {
@@ -190,6 +191,7 @@ public final class Nemesis {
                         .distinct()
                         .limit(random.nextInt(2, 4))
                         .toList());
+            case LITTLE_MEMORY -> () -> shrinkMemory(node);
             case NO_DESCRIPTORS ->
                 () -> {
                     disks.setOutOfDescriptors(node, true);
@@ -223,6 +225,24 @@ public final class Nemesis {
                 history.add(new Entry.Surprise(history.since(beginUs), 0, node + " exited when its disk was full"));
             }
         }
+    }
+
+    private void shrinkMemory(String node) throws IOException, InterruptedException {
+        long beginUs = history.nowUs();
+        machines.kill(node);
+        machines.startWithMemoryFor(node, FEW_IDENTITIES);
+        Thread.sleep(NodeReports.DOWN_AFTER_MS);
+        boolean relieved = await(status -> status.clusterVersion() < ClusterVersion.THIRD
+                || machines.names().size() <= 3
+                || status.groups().stream()
+                        .filter(group -> group.group().isPartition())
+                        .flatMap(log -> log.replicas().stream())
+                        .noneMatch(replica -> replica.node().equals(node)));
+        if (!relieved) {
+            history.add(new Entry.Surprise(history.since(beginUs), 0, node + " kept logs that it had no memory for"));
+        }
+        hold();
+        restart(node, () -> {});
     }
 
     private void freeze(List<String> nodes, Action meanwhile) throws IOException, InterruptedException {

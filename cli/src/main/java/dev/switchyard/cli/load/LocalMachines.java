@@ -22,6 +22,12 @@ record LocalMachines(LocalCluster cluster, InstalledReleases releases) implement
     }
 
     @Override
+    public void startWithMemoryFor(String node, long identities) {
+        cluster.withMoreJavaOptions(List.of("-Dswitchyard.mostIdentities=" + identities))
+                .start(node, Duration.ZERO);
+    }
+
+    @Override
     public void install(String node, boolean thisRelease) {
         releases.install(node, thisRelease);
     }

@@ -28,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** A cluster on this machine's loopback, with one process for each node and all of its files in one folder. */
 public final class LocalCluster {
@@ -36,10 +37,12 @@ public final class LocalCluster {
     private final ClusterFolder folder;
     private final NodeProcesses processes;
     private final NodeStarter starter;
+    private final Function<String, List<String>> javaOptions;
 
     private LocalCluster(ClusterFolder folder, NodeProcesses processes, Function<String, List<String>> javaOptions) {
         this.folder = folder;
         this.processes = processes;
+        this.javaOptions = javaOptions;
         starter = new NodeStarter(folder, processes, javaOptions);
     }
 
@@ -59,6 +62,12 @@ public final class LocalCluster {
     /** Likewise, with options of its own for each node's name. */
     public LocalCluster withJavaOptions(Function<String, List<String>> options) {
         return new LocalCluster(folder, processes, options);
+    }
+
+    /** Likewise, after the options that it has. */
+    public LocalCluster withMoreJavaOptions(List<String> more) {
+        return withJavaOptions(node ->
+                Stream.concat(javaOptions.apply(node).stream(), more.stream()).toList());
     }
 
     public Path dir() {

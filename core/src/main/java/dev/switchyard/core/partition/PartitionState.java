@@ -402,6 +402,11 @@ public final class PartitionState {
         return point;
     }
 
+    /** That of the snapshot, or one that was due to replace it. */
+    public Checkpoint oldestCheckpoint() {
+        return checkpoints.get(0);
+    }
+
     /** The log time after which the retained log can make every commit. */
     public long oldestS() {
         return checkpoints.get(0).usableFromS(settings);

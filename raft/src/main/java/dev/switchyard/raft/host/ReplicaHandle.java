@@ -92,6 +92,11 @@ final class ReplicaHandle implements Replica {
     }
 
     @Override
+    public CompletableFuture<Void> shrinkSnapshot(long index, SnapshotWriter writer) {
+        return HostContext.attempt(() -> replica.keeper().shrink(index, writer));
+    }
+
+    @Override
     public CompletableFuture<Void> bookmark(long index, Bytes state, Set<Long> wanted) {
         return replica.host().runInBackground(() -> replica.keeper().bookmark(index, state, wanted));
     }

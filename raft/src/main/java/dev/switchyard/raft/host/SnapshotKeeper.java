@@ -21,9 +21,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Makes a replica's snapshots and bookmarks, and serves its snapshot to peers. */
 final class SnapshotKeeper {
+    private static final Logger LOG = LoggerFactory.getLogger(SnapshotKeeper.class);
+    /** A snapshot that would keep more of its bytes than this stays as it is. */
+    private static final double WORTH_SHRINKING_TO = 0.95;
 
     private final RatisReplica replica;
 
@@ -50,6 +55,39 @@ final class SnapshotKeeper {
         });
     }
 
+    /** The old one is set aside, and goes once two peers are known to be sound. */
+    CompletableFuture<Void> shrink(long index, Replica.SnapshotWriter writer) throws IOException {
+        Engine engine = replica.running();
+        Snapshots snapshots = engine.snapshots();
+        Manifest old = snapshots.latest();
+        if (old == null || index != old.last().index()) {
+            return trim(index, writer);
+        }
+        if (!engine.loading().isDone() || snapshots.damagedFile() != null) {
+            return CompletableFuture.failedFuture(new IOException("its snapshot is unchecked or damaged"));
+        }
+        Path draft = draft(snapshots, writer);
+        return replica.host().runInBackground(() -> finishShrinking(engine, draft, old));
+    }
+
+    private synchronized void finishShrinking(Engine engine, Path draft, Manifest old) throws IOException {
+        Snapshots snapshots = engine.snapshots();
+        try {
+            Manifest smaller = snapshots.describe(draft, old.last(), LogEntryProto.parseFrom(old.configuration()));
+            if (bytesOf(smaller) < WORTH_SHRINKING_TO * bytesOf(old)
+                    && old.last().equals(snapshots.last())) {
+                LOG.info("Making the snapshot of {} again without what has expired, for room", replica.group());
+                replica.restartIfRunning(engine, () -> snapshots.replace(draft, smaller));
+            }
+        } finally {
+            Disk.delete(draft);
+        }
+    }
+
+    private static long bytesOf(Manifest snapshot) {
+        return snapshot.files().stream().mapToLong(Manifest.Part::size).sum();
+    }
+
     /** Whether this replica or a peer is reading its damaged snapshot, which a new one would delete. */
     private boolean isSalvaged(Engine engine) {
         return engine.snapshots().damagedFile() != null
@@ -63,14 +101,19 @@ final class SnapshotKeeper {
         }
         Position last = engine.requirePosition(index);
         LogEntryProto configuration = engine.machine().configurationAt(index);
-        Path draft = engine.snapshots().newDraft();
+        Path draft = draft(engine.snapshots(), writer);
+        return replica.host().runInBackground(() -> finishTrim(engine, draft, last, configuration));
+    }
+
+    private static Path draft(Snapshots snapshots, Replica.SnapshotWriter writer) throws IOException {
+        Path draft = snapshots.newDraft();
         try {
             writer.writeTo(Snapshots.filesIn(draft));
         } catch (IOException | RuntimeException e) {
             Disk.delete(draft);
             throw e;
         }
-        return replica.host().runInBackground(() -> finishTrim(engine, draft, last, configuration));
+        return draft;
     }
 
     private synchronized void finishTrim(Engine engine, Path draft, Position last, LogEntryProto configuration)

@@ -60,6 +60,8 @@ final class PartitionMachine implements ReplicatedMachine {
     private static final long AWAITED_LOG_S = 180;
 
     private static final long UNREAD_RETRY_MS = 500;
+    /** Several ticks, each of which is an entry. */
+    private static final long STUCK_MS = 5_000;
 
     private record Open(PartitionState state, DiskIdentityStore identities, ReplicaLists lists, Checkpoint snapshot) {
         void expectSnapshotAt(Bookmark bookmark) {
@@ -86,6 +88,12 @@ final class PartitionMachine implements ReplicatedMachine {
     private volatile IdentityCounts counts = IdentityCounts.NONE;
     private volatile long parkedBytes;
     private volatile long heldParkedBytes;
+    private final EntryRate entryRate;
+    private volatile long logSpanS;
+    private long foundedS;
+    private volatile long appliedAtMs = Loop.nowMs();
+    /** How many identities it had when it last tried to free those that its snapshot links. */
+    private long shedAtIdentities = Long.MAX_VALUE;
 
     PartitionMachine(
             int partition,
@@ -102,6 +110,7 @@ final class PartitionMachine implements ReplicatedMachine {
         this.loop = loop;
         this.node = node;
         this.onClose = onClose;
+        entryRate = new EntryRate(node.settings().flushS());
     }
 
     @Override
@@ -264,6 +273,7 @@ final class PartitionMachine implements ReplicatedMachine {
             }
             counts = IdentityCounts.of(current.identities);
             noteParked(current.state);
+            noteGrowth(current.state, entry);
             current.state.askSuccessorsIfDue(partition, new Recalls(node.caller(), loop));
             bookmarkIfDue(current);
             trimIfDue(current);
@@ -278,6 +288,14 @@ final class PartitionMachine implements ReplicatedMachine {
     private void noteParked(PartitionState state) {
         parkedBytes = state.parkedBytes();
         heldParkedBytes = state.heldParkedBytes();
+    }
+
+    private void noteGrowth(PartitionState state, Bytes entry) {
+        appliedAtMs = Loop.nowMs();
+        entryRate.applied(entry.length(), state.timeS());
+        // A log that was never trimmed has a first checkpoint of time 0.
+        foundedS = foundedS == 0 ? state.timeS() : foundedS;
+        logSpanS = state.timeS() - (state.oldestS() > 0 ? state.oldestS() : foundedS);
     }
 
     private void warmUpIfDue(Open current, Bytes applied) {
@@ -353,10 +371,15 @@ final class PartitionMachine implements ReplicatedMachine {
         if (!current.identities.isExactAt(point.index()) && node.disk().isRoomy()) {
             return; // A later point lies between two files.
         }
+        writeSnapshot(current, point, replica::trim);
+    }
+
+    private void writeSnapshot(
+            Open current, Checkpoint point, BiFunction<Long, Replica.SnapshotWriter, CompletableFuture<Void>> taker) {
         IdentitySnapshot files = current.identities.snapshot(point.index());
         node.background().execute(() -> {
             try (files) {
-                var unused = replica.trim(point.index(), into -> {
+                var unused = taker.apply(point.index(), into -> {
                     snapshotOf(point, files).writeTo(into);
                     current.lists.writeTo(into, point.refusals());
                 });
@@ -399,9 +422,32 @@ final class PartitionMachine implements ReplicatedMachine {
     }
 
     /** A replica that applies nothing must follow its node's allowance too. */
-    void fitMemorySoon() {
-        if (counts.use().indexed() > 0) {
+    void fitRoomSoon() {
+        if (Loop.nowMs() - appliedAtMs > STUCK_MS) {
+            loop.execute(this::shed);
+        } else if (counts.use().indexed() > 0) {
             loop.execute(this::fitMemory);
+        }
+    }
+
+    /** Entries are what makes a replica forget and trim, and one whose disk is full takes none. */
+    private void shed() {
+        Open current = open;
+        if (current == null) {
+            return;
+        }
+        current.identities.forgetWhatIsDue();
+        fitMemory();
+        Checkpoint oldest = current.state.oldestCheckpoint();
+        if (node.disk().isLow() && !elected && oldest.index() >= 0 && counts.stored() < shedAtIdentities) {
+            shedAtIdentities = counts.stored();
+            writeSnapshot(
+                    current,
+                    oldest,
+                    (index, writer) -> replica.shrinkSnapshot(index, writer).exceptionally(notNow -> {
+                        loop.after(STUCK_MS, () -> shedAtIdentities = Long.MAX_VALUE);
+                        return null;
+                    }));
         }
     }
 
@@ -614,6 +660,15 @@ final class PartitionMachine implements ReplicatedMachine {
     long heldS() {
         Leadership leading = leadership;
         return leading == null ? 0 : leading.heldS();
+    }
+
+    /** The log time that its retained entries cover. */
+    long logSpanS() {
+        return logSpanS;
+    }
+
+    double logBytesPerS() {
+        return entryRate.bytesPerS();
     }
 
     long parkedBytes() {

@@ -6,6 +6,7 @@ import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.block.PackedRun;
 import dev.switchyard.core.control.balance.FollowersOnly;
 import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.control.cluster.Growth;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.inbox.Delivery;
 import dev.switchyard.core.partition.Intake;
@@ -15,6 +16,7 @@ import dev.switchyard.core.refusal.RefusalRun;
 import dev.switchyard.core.timeline.LogCount;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
@@ -443,17 +445,24 @@ public final class Partitions implements PartitionIngress, LedLists, AutoCloseab
         List<IdentityCounts> stores =
                 machines.values().stream().map(PartitionMachine::identities).toList();
         Heartbeat.Disk disk = shared.disk.report();
+        var stocks =
+                new LogStocks(rememberS, shared.link.retention().keptLogS(shared.settings), shared.settings.flushS());
+        Map<GroupId, Growth.Log> logs = new HashMap<>();
+        machines.forEach((number, machine) ->
+                logs.put(GroupId.partition(number), stocks.of(machine, disk.bytesOf(GroupId.partition(number)))));
         room.look(
                 new IdentityRoom.Held(
                         stores.stream().map(IdentityCounts::holdings).toList(),
                         stores.stream().map(IdentityCounts::use).toList(),
                         stores.stream().mapToLong(IdentityCounts::stored).sum(),
                         shared.longMemory.inheritedThroughS(),
-                        FollowersOnly.nodes(shared.link.placement()).contains(shared.name)),
+                        FollowersOnly.nodes(shared.link.placement()).contains(shared.name),
+                        logs,
+                        shared.link.timeline().routing().clusterVersion() >= ClusterVersion.THIRD),
                 rememberS,
                 disk.low() ? 0 : disk.freeBytes() - disk.reserveBytes());
         shared.longMemory.allow(new Allowance(rememberS, heardS, room.share()));
-        machines.values().forEach(PartitionMachine::fitMemorySoon);
+        machines.values().forEach(PartitionMachine::fitRoomSoon);
     }
 
     public long parkedBytes() {

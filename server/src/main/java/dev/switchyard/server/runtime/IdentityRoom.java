@@ -1,15 +1,19 @@
 package dev.switchyard.server.runtime;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.switchyard.core.control.cluster.Growth;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.control.cluster.Heartbeat.Memory;
+import dev.switchyard.protocol.GroupId;
 import dev.switchyard.storage.identity.Holdings;
 import dev.switchyard.storage.identity.MemoryShare;
 import dev.switchyard.storage.identity.MemoryUse;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,13 +54,17 @@ public final class IdentityRoom {
      *
      * @param inheritedThroughS the latest time of any event that an earlier cluster may have counted
      * @param followsOnly whether control will have it lead no log, once it is short of memory
+     * @param logs how each grows
+     * @param tellsGrowth whether every node can read that in a heartbeat
      */
     public record Held(
             List<Holdings> stores,
             List<MemoryUse> uses,
             long identities,
             long inheritedThroughS,
-            boolean followsOnly) {}
+            boolean followsOnly,
+            Map<GroupId, Growth.Log> logs,
+            boolean tellsGrowth) {}
 
     private final Machine machine;
     private final LongSupplier nowMs;
@@ -124,7 +132,10 @@ public final class IdentityRoom {
         share = share.next(memoryBytes, limit, held.uses);
         weighMemory(held.identities, replicas);
         var room = new RoomForecast.Room(limit, freeDiskBytes / machine.nodes);
-        RoomForecast forecast = new RoomForecast(room, held.stores);
+        RoomForecast forecast = new RoomForecast(
+                room,
+                held.stores,
+                held.logs.values().stream().map(Growth.Log::entries).toList());
         long sinceS = held.stores.stream().mapToLong(Holdings::rememberedSinceS).reduce(0, Math::max);
         long forgottenS =
                 held.stores.stream().mapToLong(Holdings::forgottenThroughS).reduce(held.inheritedThroughS, Math::max);
@@ -132,7 +143,14 @@ public final class IdentityRoom {
                 sinceS,
                 forgottenS == Long.MAX_VALUE ? 0 : Math.max(0, forgottenS + 1),
                 state == Memory.FULL ? new Heartbeat.Shortage(0, false) : forecast.shortage(rememberS),
-                forecast.keepableS());
+                forecast.keepableS(),
+                held.tellsGrowth ? new Growth(held.logs, limits(replicas), machine.nodes > 1) : null);
+    }
+
+    private List<Long> limits(int replicas) {
+        return IntStream.rangeClosed(1, REPLICAS_PER_LEADER)
+                .mapToObj(logs -> logs == Math.min(replicas, REPLICAS_PER_LEADER) ? limit : limitWith(logs))
+                .toList();
     }
 
     /** It goes by their number, since filters take whatever memory there is. */

@@ -1,29 +1,43 @@
 package dev.switchyard.server.runtime;
 
+import static dev.switchyard.core.control.cluster.Growth.DISK_BYTES_OF_AN_IDENTITY;
+import static dev.switchyard.core.control.cluster.Growth.DISK_BYTES_WITHOUT_INDEX;
+
 import dev.switchyard.core.control.cluster.Heartbeat.Shortage;
+import dev.switchyard.core.control.cluster.Stock;
 import dev.switchyard.storage.identity.Allowance;
 import dev.switchyard.storage.identity.Holdings;
+import dev.switchyard.storage.identity.MemoryShare;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Works out how long a node's room for identities lasts. The figures are from {@code journal/remember-is-a-promise.md}. */
+/** Works out how long a node's room for logs and identities lasts. See {@code journal/remember-is-a-promise.md}. */
 final class RoomForecast {
-    private static final int DISK_BYTES_EACH = 17;
     /** An upgrade leaves the rest for a busier day. */
     private static final double UPGRADE_SHARE = 0.8;
     /** Less history than this says little of a rate. */
     private static final long LEAST_HISTORY_S = 60;
 
+    /** About when a store has enough files for an index, however few identities they hold. */
+    private static final long INDEXED_BY_S = 1800;
+
     record Room(long inMemory, long freeDiskBytes) {}
+
+    /** At that time from now, some room is freed, or the rate at which it is taken changes. */
+    private record Turn(double atS, double freed, double morePerS) {}
 
     private final Room room;
     private final List<Holdings.Part> oldestFirst;
+    private final List<Stock> entries;
     private final long held;
     private final double eventsPerS;
 
-    RoomForecast(Room room, List<Holdings> stores) {
+    /** @param entries of each log, in bytes */
+    RoomForecast(Room room, List<Holdings> stores, List<Stock> entries) {
         this.room = room;
+        this.entries = entries;
         oldestFirst = stores.stream()
                 .flatMap(store -> store.parts().stream())
                 .sorted(Comparator.comparingLong(Holdings.Part::ageS).reversed())
@@ -32,7 +46,7 @@ final class RoomForecast {
         eventsPerS = stores.stream().mapToDouble(Holdings::eventsPerS).sum();
     }
 
-    /** When the room runs out at the present rate; null if enough identities expire in time. */
+    /** When the room runs out at the present rate; null if enough expires in time. */
     @Nullable
     Shortage shortage(long rememberS) {
         if (room.freeDiskBytes <= 0) {
@@ -41,16 +55,59 @@ final class RoomForecast {
         if (eventsPerS == 0) {
             return null;
         }
-        boolean ofDisk = fitOnDisk() < room.inMemory;
-        double free = fit() - held;
-        for (Holdings.Part part : oldestFirst) {
-            if (free / eventsPerS < rememberS - part.ageS()) {
-                break;
-            }
-            free += part.identities();
+        double diskS = Math.max(
+                diskLastsS(rememberS, DISK_BYTES_OF_AN_IDENTITY),
+                Math.min(diskLastsS(rememberS, DISK_BYTES_WITHOUT_INDEX), firstIndexInS()));
+        double memoryS = lastsS(room.inMemory - held, identityTurns(rememberS, 1));
+        double firstS = Math.min(diskS, memoryS);
+        // 0 is kept for a node that refuses events.
+        return Double.isInfinite(firstS) ? null : new Shortage(Math.max(1, (long) firstS), diskS < memoryS);
+    }
+
+    /** A young store has none. */
+    private double firstIndexInS() {
+        long ageS = oldestFirst.isEmpty() ? 0 : oldestFirst.get(0).ageS();
+        return Math.min(
+                (double) (INDEXED_BY_S - ageS), ((double) room.inMemory / MemoryShare.VOLUMES - held) / eventsPerS);
+    }
+
+    private double diskLastsS(long rememberS, int bytesEach) {
+        List<Turn> onDisk = identityTurns(rememberS, bytesEach);
+        for (Stock log : entries) {
+            double expiringPerS = (double) log.amount() / Math.max(1, log.spanS());
+            onDisk.add(new Turn(0, 0, log.perS()));
+            onDisk.add(new Turn(log.settlesS() - Math.max(1, log.spanS()), 0, -expiringPerS));
+            onDisk.add(new Turn(log.settlesS(), 0, expiringPerS - log.perS()));
         }
-        // From then on, they expire as fast as they come. 0 is kept for a node that refuses events.
-        return free / eventsPerS >= rememberS ? null : new Shortage(Math.max(1, (long) (free / eventsPerS)), ofDisk);
+        return lastsS(room.freeDiskBytes, onDisk);
+    }
+
+    /** After the span, they expire as fast as they come. */
+    private List<Turn> identityTurns(long rememberS, double each) {
+        List<Turn> turns = new ArrayList<>();
+        turns.add(new Turn(0, 0, each * eventsPerS));
+        oldestFirst.forEach(part ->
+                turns.add(new Turn(Math.max(0, rememberS - part.ageS()), each * part.identities(), 0)));
+        turns.add(new Turn(rememberS, 0, -each * eventsPerS));
+        return turns;
+    }
+
+    /** Infinite if some is still free at the last turn, after which nothing grows. */
+    private static double lastsS(long freeNow, List<Turn> turns) {
+        turns.sort(Comparator.comparingDouble(Turn::atS));
+        double free = (double) freeNow;
+        double perS = 0;
+        double atS = 0;
+        for (Turn turn : turns) {
+            double taken = perS * (turn.atS - atS);
+            if (taken > 0 && taken > free) {
+                return atS + free / perS;
+            }
+            free += turn.freed - taken;
+            perS += turn.morePerS;
+            atS = turn.atS;
+        }
+        return Double.POSITIVE_INFINITY;
     }
 
     /**
@@ -78,6 +135,6 @@ final class RoomForecast {
     }
 
     private double fitOnDisk() {
-        return held + (double) Math.max(0, room.freeDiskBytes) / DISK_BYTES_EACH;
+        return held + (double) Math.max(0, room.freeDiskBytes) / DISK_BYTES_OF_AN_IDENTITY;
     }
 }

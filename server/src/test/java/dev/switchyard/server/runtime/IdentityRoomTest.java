@@ -2,8 +2,12 @@ package dev.switchyard.server.runtime;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.control.cluster.Growth;
 import dev.switchyard.core.control.cluster.Heartbeat.Memory;
 import dev.switchyard.core.control.cluster.Heartbeat.Shortage;
+import dev.switchyard.core.control.cluster.Stock;
+import dev.switchyard.protocol.GroupId;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.server.runtime.IdentityRoom.Held;
 import dev.switchyard.server.runtime.IdentityRoom.Machine;
 import dev.switchyard.storage.identity.Holdings;
@@ -11,6 +15,7 @@ import dev.switchyard.storage.identity.MemoryShare;
 import dev.switchyard.storage.identity.MemoryUse;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -40,7 +45,7 @@ class IdentityRoomTest {
     void aNodeTakesReplicasOnlyWhileOneMoreWouldFit(long identities, int replicas, Memory expected) {
         IdentityRoom room = new IdentityRoom(new Machine(8750, 0, 12, 1), () -> 0);
         assertThat(room.limit()).isEqualTo(1000);
-        room.look(new Held(Collections.nCopies(replicas, Holdings.NONE), List.of(), identities, 0, false), DAY_S, GIB);
+        room.look(held(Collections.nCopies(replicas, Holdings.NONE), List.of(), identities, false), DAY_S, GIB);
         assertThat(room.state()).isEqualTo(expected);
     }
 
@@ -57,7 +62,7 @@ class IdentityRoomTest {
                 .toList();
         List<Holdings> stores = Collections.nCopies(3, store(200_000 / 3, 1440, 200_000 / 3));
 
-        room.look(new Held(stores, uses, 3 * eachLog, 0, false), DAY_S, 100 * GIB);
+        room.look(held(stores, uses, 3 * eachLog, false), DAY_S, 100 * GIB);
 
         assertThat(room.remembered().shortage()).isNull();
         MemoryShare share = room.share();
@@ -71,10 +76,7 @@ class IdentityRoomTest {
     void fourNodesHaveRoomForAFifthMoreThanThree(int logs, boolean followsOnly, Memory expected) {
         IdentityRoom room = room(1);
         long eachLog = room.limit() / 3 * 6 / 5;
-        room.look(
-                new Held(Collections.nCopies(logs, Holdings.NONE), List.of(), logs * eachLog, 0, followsOnly),
-                DAY_S,
-                GIB);
+        room.look(held(Collections.nCopies(logs, Holdings.NONE), List.of(), logs * eachLog, followsOnly), DAY_S, GIB);
         assertThat(room.state()).isEqualTo(expected);
     }
 
@@ -84,7 +86,7 @@ class IdentityRoomTest {
     void aNodeThatWasOverTwoThirdsFullHasNoRoomForASplitAfterSheddingALog(int percentFull, Memory expected) {
         IdentityRoom room = room(1);
         long eachLog = room.limit() * percentFull / 100 / 3;
-        room.look(new Held(Collections.nCopies(2, Holdings.NONE), List.of(), 2 * eachLog, 0, false), DAY_S, GIB);
+        room.look(held(Collections.nCopies(2, Holdings.NONE), List.of(), 2 * eachLog, false), DAY_S, GIB);
         assertThat(room.state()).isEqualTo(expected);
     }
 
@@ -121,10 +123,39 @@ class IdentityRoomTest {
         assertThat(shortage.inS()).isBetween(9_900L, 10_100L);
     }
 
+    /** The full-size run: 100,000 events/s on a node, 37 bytes each in the log, and 23 GB above the reserve. */
+    @Test
+    void theLogsGrowthBringsTheShortageForwardUntilItIsTrimmedAsFast() {
+        Holdings identities = store(100_000, 10, 100_000);
+        long freeBytes = 23_000_000_000L - 600 * 5_400_000L;
+        long entryBytes = 600 * 3_700_000L;
+
+        assertThat(shortage(identities, new Stock(entryBytes, 600, 3_700_000, 8100), freeBytes))
+                .isEqualTo(new Shortage(23_000 * 10 / 54 - 600, true));
+        assertThat(shortage(identities, new Stock(entryBytes, 600, 3_700_000, 1200), freeBytes))
+                .isEqualTo(new Shortage((23_000 - 1200 * 37 / 10) * 10 / 17 - 600, true));
+    }
+
+    @Test
+    void growthIsLeftOutOfAHeartbeatThatAnOlderReleaseMayRead() {
+        IdentityRoom room = room(1);
+        room.look(new Held(List.of(), List.of(), 0, 0, false, Map.of(), false), DAY_S, GIB);
+        assertThat(Json.MAPPER.valueToTree(room.remembered()).has("growth")).isFalse();
+        room.look(held(List.of(), List.of(), 0, false), DAY_S, GIB);
+        assertThat(Json.MAPPER.valueToTree(room.remembered()).has("growth")).isTrue();
+    }
+
+    private static @Nullable Shortage shortage(Holdings store, Stock entries, long freeDiskBytes) {
+        IdentityRoom room = room(1);
+        var logs = Map.of(GroupId.partition(0), new Growth.Log(Stock.NONE, entries));
+        room.look(new Held(List.of(store), List.of(), 0, 0, false, logs, true), DAY_S, freeDiskBytes);
+        return room.remembered().shortage();
+    }
+
     @Test
     void aNodeThatRefusesEventsSaysSoThoughItsRateHasFallenToNothing() {
         IdentityRoom room = room(1);
-        room.look(new Held(List.of(), List.of(), room.limit() + 1, 0, false), DAY_S, GIB);
+        room.look(held(List.of(), List.of(), room.limit() + 1, false), DAY_S, GIB);
         assertThat(room.remembered().shortage()).isEqualTo(new Shortage(0, false));
         assertThat(shortage(Holdings.NONE, DAY_S, 0)).isEqualTo(new Shortage(0, true));
     }
@@ -161,8 +192,12 @@ class IdentityRoomTest {
         return room.remembered().shortage();
     }
 
+    private static Held held(List<Holdings> stores, List<MemoryUse> uses, long identities, boolean followsOnly) {
+        return new Held(stores, uses, identities, 0, followsOnly, Map.of(), true);
+    }
+
     private static Held withTwoIdleLogs(Holdings store) {
-        return new Held(List.of(store, Holdings.NONE, Holdings.NONE), List.of(), 0, 0, false);
+        return held(List.of(store, Holdings.NONE, Holdings.NONE), List.of(), 0, false);
     }
 
     private static long keepableS(Holdings store) {

@@ -303,6 +303,12 @@ public final class DiskIdentityStore implements IdentityStore, AutoCloseable {
         tend();
     }
 
+    /** For a store that is given no entries: a shorter span must free its room all the same. */
+    public void forgetWhatIsDue() {
+        requireOpen();
+        tend();
+    }
+
     /** Takes in what the background has done, forgets what is due, and starts the next job. */
     private void tend() {
         if (volumes.takeTables()) {

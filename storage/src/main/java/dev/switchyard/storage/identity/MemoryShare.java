@@ -12,7 +12,7 @@ public record MemoryShare(long volumeEntries, double leaderBits, double follower
     public static final MemoryShare FIRST = new MemoryShare(Long.MAX_VALUE, 0, 0);
 
     /** A store fills in so many steps. More would need more merging, and fewer would leave more in tables. */
-    static final int VOLUMES = 24;
+    public static final int VOLUMES = 24;
 
     /**
      * Each bit about halves the reads from the disk. A leader pays for those all day, and a follower only for the second

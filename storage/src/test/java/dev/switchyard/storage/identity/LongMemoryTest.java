@@ -176,6 +176,16 @@ class LongMemoryTest {
     }
 
     @Test
+    void aShorterSpanFreesRoomAlsoWhereAFullDiskLetsNoEntryIn() throws IOException {
+        try (DiskIdentityStore store = open("a", null, -1)) {
+            fill(store, 20, 100);
+            allowance = Model.LATENESS_ONLY;
+            store.forgetWhatIsDue();
+            assertThat(store.size()).isEqualTo(600);
+        }
+    }
+
+    @Test
     void aNodeThatHearsNothingFromControlForgetsNoMoreSinceTheSpanMayHaveBeenRaised() throws IOException {
         allowance = new Allowance(0, 10, Model.AMPLE);
         try (DiskIdentityStore store = open("a", null, -1)) {

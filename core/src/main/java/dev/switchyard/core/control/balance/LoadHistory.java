@@ -39,6 +39,7 @@ public final class LoadHistory {
     private final Map<String, Past> nodes = new HashMap<>();
 
     private final Returns returns = new Returns();
+    private final RoomHistory room = new RoomHistory();
     private long roundMs = NEVER;
     private long troubledMs = NEVER;
 
@@ -64,6 +65,7 @@ public final class LoadHistory {
     public void look(Roster roster, NodeReports census, long nowMs) {
         nodes.keySet().retainAll(roster.seats().keySet());
         returns.look(roster, census, nowMs);
+        room.look(roster, census, nowMs);
         Set<String> copying = new HashSet<>();
         roster.moves().keySet().forEach(group -> copying.addAll(roster.nodesOf(group)));
         roster.moves().values().forEach(copying::addAll);
@@ -93,6 +95,15 @@ public final class LoadHistory {
 
     public Returns returns() {
         return returns;
+    }
+
+    RoomHistory room() {
+        return room;
+    }
+
+    /** Whether, at the last round, one log was growing too large for any node. Only spreading its tenants helps then. */
+    public boolean hasOutsizedLog() {
+        return room.hasOutsizedLog();
     }
 
     /** Its mean over the last rounds; 0 if it has not spoken. */

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -25,8 +26,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * One round of moving replicas: off dead and draining nodes, apart from each other, from full nodes to empty ones, and off
- * machines that are too slow for them or short of memory. Each goes only where there is room.
+ * One round of moving replicas: off dead and draining nodes, off nodes that will be full before the others, apart from each
+ * other, from nodes with many to nodes with few, and off machines that are too slow for them. Each goes only where there is room.
  */
 public final class ReplicaBalancer {
     private static final int MOVES_IN_A_ROUND = 256;
@@ -40,6 +41,9 @@ public final class ReplicaBalancer {
     private static final double LEAST_GAIN_CPU = 0.25;
 
     private static final int NODES_FOR_EACH_UNBURDENING = 16;
+    /** Copies that could wait share the network with senders. */
+    private static final int NODES_FOR_EACH_COPY = 10;
+
     private static final long QUIET_MS = 60_000;
 
     private record Leaver(GroupId group, Member node, int load, int pairsEnded) {
@@ -53,6 +57,7 @@ public final class ReplicaBalancer {
     private final LoadHistory history;
     private final long nowMs;
     private final ReplicaRoom room;
+    private final RoomOutlook outlook;
     private final Map<GroupId, NodeReports.Lead> leaders;
     private final Map<String, Integer> load = new HashMap<>();
     private final Map<String, Integer> logs = new HashMap<>();
@@ -70,6 +75,8 @@ public final class ReplicaBalancer {
         this.history = history;
         copysets = new Copysets(roster.seats().size());
         room = new ReplicaRoom(roster, census, nowMs);
+        outlook = new RoomOutlook(roster, census, room, history.room(), nowMs);
+        history.room().note(outlook);
         this.roster = roster;
         this.census = census;
         this.nowMs = nowMs;
@@ -145,7 +152,7 @@ public final class ReplicaBalancer {
                 .forEach(this::evacuate);
         // Evening out waits for repairs, and for every node, since one that is restarting will want its share back.
         boolean calm = begun.isEmpty() && load.keySet().stream().allMatch(node -> census.up(node, nowMs) != null);
-        if (calm) {
+        if (calm && history.room().plan().isEmpty()) {
             int least = takers.stream()
                     .map(Member::name)
                     .filter(node -> !isSpared(node))
@@ -155,6 +162,12 @@ public final class ReplicaBalancer {
             still.stream().filter(GroupId::isPartition).forEach(this::relieveMemory);
             strangersFirst(still).forEach(group -> improve(group, least));
             unburden(still);
+        }
+        // After evening out, which takes some pressure off by itself. But room does not wait for a node that is down.
+        if (history.room().knowsRates(roster, outlook.isUrgent(), nowMs)) {
+            makeRoom(Set.copyOf(still));
+        } else {
+            history.room().plan().removeIf(outdated -> true);
         }
         return begun.isEmpty() && ended.isEmpty()
                 ? Optional.empty()
@@ -209,15 +222,105 @@ public final class ReplicaBalancer {
     private void evacuate(GroupId group) {
         for (String node : roster.nodesOf(group)) {
             if (mustLeave(group, node) && movable(group, node)) {
-                search(group, others(group, node), any -> true).ifPresent(to -> begin(group, node, to));
+                List<Member> others = others(group, node);
+                search(group, others, any -> true)
+                        .map(to -> withMoreRoom(group, node, others, to))
+                        .ifPresent(to -> begin(group, node, to));
             }
         }
     }
 
-    /** Only logs hold identities, so a node can run out of memory although it has no more replicas than the others. */
+    /** If the node with the fewest replicas would fill early with this one, the emptiest that is as far from the others. */
+    private Member withMoreRoom(GroupId group, String from, List<Member> others, Member best) {
+        return outlook.admits(group, from, best.name())
+                ? best
+                : candidates(group, any -> true).stream()
+                        .filter(node -> Placement.overlap(node, others) == Placement.overlap(best, others))
+                        .min(Comparator.comparingDouble(node -> outlook.fill(node.name(), group, null)))
+                        .orElse(best);
+    }
+
+    /** Keeps the plan for room up to date, and begins its most urgent steps. */
+    private void makeRoom(Set<GroupId> still) {
+        RoomPlan plan = history.room().plan();
+        RoomRules rules = new RoomRules();
+        plan.removeIf(step -> !rules.allow(step));
+        Map<String, Double> urgency = new HashMap<>();
+        roster.seats().keySet().forEach(node -> urgency.put(node, outlook.fill(node)));
+        plan.steps().forEach(step -> outlook.move(step.group(), step.from(), step.to()));
+        new RoomPlanner(roster, outlook, plan, rules).extend(takers, new Random(nowMs));
+
+        Set<GroupId> moving = new HashSet<>(roster.moves().keySet());
+        moving.removeAll(ended.keySet());
+        moving.addAll(begun.keySet());
+        List<RoomPlan.Step> steps = plan.steps().stream()
+                .sorted(Comparator.comparingDouble(
+                        step -> urgency.getOrDefault(step.to(), 0.0) - urgency.getOrDefault(step.from(), 0.0)))
+                .toList();
+        for (RoomPlan.Step step : steps) {
+            if (moving.size() <= takers.size() / NODES_FOR_EACH_COPY && still.contains(step.group()) && isDue(step)) {
+                begin(step.group(), step.from(), member(step.to()));
+                history.room().left(step.group(), step.from(), nowMs);
+                plan.removeIf(step::equals);
+                moving.add(step.group());
+            }
+        }
+        if (moving.isEmpty() && ended.isEmpty()) {
+            plan.removeIf(stuck -> true);
+        }
+    }
+
+    private boolean isDue(RoomPlan.Step step) {
+        List<Member> others = others(step.group(), step.from());
+        return incoming.getOrDefault(step.to(), 0) == 0
+                && isFree(step.group(), step.from())
+                && Placement.overlap(member(step.to()), others) <= Placement.overlap(member(step.from()), others)
+                && room.fits(step.group(), member(step.to()));
+    }
+
+    private final class RoomRules implements RoomPlanner.Rules {
+        private final Set<String> takerNames = takers.stream().map(Member::name).collect(Collectors.toSet());
+
+        @Override
+        public boolean allow(RoomPlan.Step step) {
+            GroupId group = step.group();
+            List<String> goal = begun.getOrDefault(group, roster.goalOf(group));
+            return leaders.containsKey(group)
+                    && !isHeldBySplit(group)
+                    && goal.contains(step.from())
+                    && !goal.contains(step.to())
+                    && outlook.knows(step.from())
+                    && takerNames.contains(step.to())
+                    && mayTake(group, member(step.to()))
+                    && !history.room().hasLeft(group, step.to());
+        }
+
+        @Override
+        public boolean fits(GroupId group, Member to) {
+            return room.fits(group, to);
+        }
+
+        @Override
+        public boolean leads(String node, GroupId group) {
+            NodeReports.Lead lead = leaders.get(group);
+            return lead != null && lead.node().equals(node);
+        }
+    }
+
+    private Member member(String node) {
+        return Objects.requireNonNull(roster.seats().get(node)).member();
+    }
+
+    /**
+     * Only logs hold identities, so a node can run out of memory although it has no more replicas than the others. This goes by
+     * their number, and so works before cluster version 3 too.
+     */
     private void relieveMemory(GroupId log) {
         for (String from : roster.nodesOf(log)) {
-            if (census.shortOfMemory(from, nowMs) && logsOn(from) > fewestLogs + 1 && movable(log, from)) {
+            if (census.shortOfMemory(from, nowMs)
+                    && !outlook.holdsItsShare(from)
+                    && logsOn(from) > fewestLogs + 1
+                    && movable(log, from)) {
                 unburden(log, from, to -> logsOn(from) > logsOn(to) + 1);
             }
         }
@@ -248,14 +351,21 @@ public final class ReplicaBalancer {
             Member from = leaver.node();
             List<Member> others = others(group, from.name());
             int overlap = Placement.overlap(from, others);
-            if ((overlap > 0 || loadOf(from.name()) > least + weight(group)) && movable(group, from.name())) {
-                search(group, others, to -> overlap > 0 || !isSpared(to))
+            boolean hasTooMany = loadOf(from.name()) > least + weight(group)
+                    && !(group.isPartition() && outlook.holdsItsShare(from.name()));
+            if ((overlap > 0 || hasTooMany) && movable(group, from.name())) {
+                search(group, others, to -> overlap > 0 || (!isSpared(to) && keepsRoom(group, from.name(), to)))
                         .filter(to -> Placement.overlap(to, others) < overlap
                                 || (Placement.overlap(to, others) == overlap
                                         && loadOf(from.name()) > loadOf(to.name()) + weight(group)))
                         .ifPresent(to -> begin(group, from.name(), to));
             }
         }
+    }
+
+    /** Whether a move that is only for evenness or speed would stand. */
+    private boolean keepsRoom(GroupId group, String from, String to) {
+        return outlook.admits(group, from, to) && !history.room().hasLeft(group, to);
     }
 
     /** A machine that is busy with few replicas is slow. */
@@ -302,8 +412,8 @@ public final class ReplicaBalancer {
 
     private void unburden(GroupId group, String from, Predicate<String> suits) {
         List<Member> others = others(group, from);
-        int overlap = Placement.overlap(roster.members(List.of(from)).get(0), others);
-        search(group, others, suits)
+        int overlap = Placement.overlap(member(from), others);
+        search(group, others, suits.and(to -> keepsRoom(group, from, to)))
                 .filter(to -> Placement.overlap(to, others) <= overlap)
                 .ifPresent(to -> {
                     begin(group, from, to);
@@ -322,9 +432,11 @@ public final class ReplicaBalancer {
     }
 
     private boolean movable(GroupId group, String from) {
-        return searchesLeft > 0
-                && !begun.containsKey(group)
-                && begun.size() < MOVES_IN_A_ROUND
+        return searchesLeft > 0 && begun.size() < MOVES_IN_A_ROUND && isFree(group, from);
+    }
+
+    private boolean isFree(GroupId group, String from) {
+        return !begun.containsKey(group)
                 && others(group, from).stream().allMatch(other -> census.current(group, other.name(), nowMs));
     }
 
@@ -342,6 +454,7 @@ public final class ReplicaBalancer {
             copysets.add(group, goal);
             incoming.merge(to.name(), 1, Integer::sum);
             room.expect(group, to.name());
+            outlook.move(group, from, to.name());
             count(group, to.name(), 1);
             count(group, from, -1);
         }
@@ -349,17 +462,18 @@ public final class ReplicaBalancer {
 
     private Optional<Member> search(GroupId group, List<Member> others, Predicate<String> suits) {
         searchesLeft--;
-        List<String> holders = roster.nodesOf(group);
-        return Placement.best(
-                group,
-                others,
-                takers.stream()
-                        .filter(node -> !holders.contains(node.name()))
-                        .filter(node -> !census.invitations().isPassedOver(node.name(), leaderOf(group)))
-                        .filter(node -> room.fits(group, node) && suits.test(node.name()))
-                        .toList(),
-                load,
-                copysets);
+        return Placement.best(group, others, candidates(group, suits), load, copysets);
+    }
+
+    private List<Member> candidates(GroupId group, Predicate<String> suits) {
+        return takers.stream()
+                .filter(node -> mayTake(group, node) && room.fits(group, node) && suits.test(node.name()))
+                .toList();
+    }
+
+    private boolean mayTake(GroupId group, Member node) {
+        return !roster.nodesOf(group).contains(node.name())
+                && !census.invitations().isPassedOver(node.name(), leaderOf(group));
     }
 
     private List<Member> others(GroupId group, String node) {

@@ -1,5 +1,6 @@
 package dev.switchyard.core.control.balance;
 
+import dev.switchyard.core.control.cluster.Growth;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.NodeReports;
@@ -8,20 +9,28 @@ import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.protocol.GroupId;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which nodes have disk and memory for one more replica, once those that are on their way have arrived. */
 public final class ReplicaRoom {
+    /** The rest is for what arrives during the copy. */
+    private static final double MOST_OF_MEMORY = 0.95;
+
     private final Roster roster;
     private final NodeReports census;
     private final long nowMs;
     /** By host, since nodes on one machine may well share its disk. */
     private final Map<String, Long> arrivingBytes = new HashMap<>();
 
+    private final Map<String, Set<GroupId>> arrivingLogs = new HashMap<>();
+    private final Map<GroupId, Long> identities = new HashMap<>();
     private final Map<GroupId, Long> sizes = new HashMap<>();
     private @Nullable Map<String, List<Member>> takersByZone;
 
@@ -102,8 +111,32 @@ public final class ReplicaRoom {
         long bytes = bytesOf(group);
         long slackBytes = Math.min(bytes, Math.max(disk.reserveBytes(), bytes / 4));
         return !disk.low()
-                && !(group.isPartition() && census.shortOfMemory(node.name(), nowMs))
+                && (!group.isPartition() || hasMemoryFor(group, node.name()))
                 && bytes + slackBytes <= leftBytes(node);
+    }
+
+    /** One replica too many would stop all of the node's logs. Before version 3 a node says only whether an average log fits. */
+    private boolean hasMemoryFor(GroupId log, String node) {
+        Growth growth = census.growth(node, nowMs);
+        if (growth == null) {
+            return !census.shortOfMemory(node, nowMs);
+        }
+        Set<GroupId> logs = new HashSet<>(growth.logs().keySet());
+        logs.addAll(arrivingLogs.getOrDefault(node, Set.of()));
+        logs.add(log);
+        return logs.stream().mapToLong(this::identitiesOf).sum()
+                <= MOST_OF_MEMORY * growth.mostIdentitiesWith(logs.size());
+    }
+
+    private long identitiesOf(GroupId log) {
+        return identities.computeIfAbsent(
+                log,
+                unknown -> roster.nodesOf(log).stream()
+                        .flatMap(node -> Stream.ofNullable(census.growth(node, nowMs)))
+                        .flatMap(growth -> Stream.ofNullable(growth.logs().get(log)))
+                        .mapToLong(replica -> replica.identities().amount())
+                        .max()
+                        .orElse(0));
     }
 
     /** Whether the copies that run into a node no longer fit, even without slack. */
@@ -113,6 +146,9 @@ public final class ReplicaRoom {
     }
 
     void expect(GroupId group, String node) {
+        if (group.isPartition()) {
+            arrivingLogs.computeIfAbsent(node, first -> new HashSet<>()).add(group);
+        }
         long missingBytes =
                 Math.max(0, bytesOf(group) - census.disk(node, nowMs).bytesOf(group));
         if (census.up(node, nowMs) != null) {

@@ -64,14 +64,23 @@ public record Heartbeat(
      * @param certainSinceS none of an event with this time or a later one is forgotten
      * @param shortage null if its room for them suffices at the present rate
      * @param keepableS the longest span for which it has room, with a margin
+     * @param growth null before cluster version 3
      */
     public record Remembered(
-            long sinceS, long certainSinceS, @Nullable Shortage shortage, long keepableS) {
+            long sinceS,
+            long certainSinceS,
+            @Nullable Shortage shortage,
+            long keepableS,
+            @Nullable Growth growth) {
         public static final Remembered ALL = new Remembered(0, 0, null, Long.MAX_VALUE);
+
+        public Remembered(long sinceS, long certainSinceS, @Nullable Shortage shortage, long keepableS) {
+            this(sinceS, certainSinceS, shortage, keepableS, null);
+        }
     }
 
     /**
-     * When a node's room for identities runs out.
+     * When a node's room for logs and identities runs out.
      *
      * @param inS 0 if it has, and new events are refused
      * @param ofDisk or else of memory

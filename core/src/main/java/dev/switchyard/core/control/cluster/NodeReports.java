@@ -176,6 +176,12 @@ public final class NodeReports {
         return last == null ? Heartbeat.Disk.ENDLESS : last.beat().disk();
     }
 
+    /** Null if the node is down, or does not say. */
+    public @Nullable Growth growth(String node, long nowMs) {
+        Heard last = up(node, nowMs);
+        return last == null ? null : last.beat().remembered().growth();
+    }
+
     public boolean shortOfMemory(String node, long nowMs) {
         Heard last = up(node, nowMs);
         Heartbeat.Memory memory = last == null ? null : last.beat().memory();

@@ -288,7 +288,9 @@ public final class ControlLeader {
     public void spreadLargeTenants(long[] byBucket, long leastEvents) {
         if (maySpreadLargeTenants()) {
             Partitioner partitioner = state.timeline.routing().newest().partitioner(state.settings);
-            Map<Integer, Integer> wider = Widener.choose(partitioner, state.settings, byBucket, leastEvents);
+            // A log that is outgrowing every node is too full at any rate.
+            Map<Integer, Integer> wider =
+                    Widener.choose(partitioner, state.settings, byBucket, history.hasOutsizedLog() ? 0 : leastEvents);
             if (!wider.isEmpty()) {
                 propose(new Change.Widen(wider));
             }

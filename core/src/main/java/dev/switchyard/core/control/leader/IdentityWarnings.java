@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** What {@code status} says of the room for identities. */
+/** What {@code status} says of the room for identities, and for the logs beside them. */
 record IdentityWarnings(Retention retention, List<Heartbeat> beats, long logTimeS) {
     private record NodeShortage(String node, Heartbeat.Shortage shortage) {}
 
@@ -49,13 +49,14 @@ record IdentityWarnings(Retention retention, List<Heartbeat> beats, long logTime
         String refusal = ofDisk ? "429 unless two of a log's three disks have room" : "429";
         String trouble = first.shortage.inS() == 0
                 ? "%s has no %s for more identities, so new events get %s.".formatted(first.node, room, refusal)
-                : "At the present rate, %s runs out of %s for identities at about %s, and new events then get %s."
-                        .formatted(first.node, room, roomRunsOutAt(), refusal);
+                : "At the present rate, %s runs out of %s for %sidentities at about %s, and new events then get %s."
+                        .formatted(first.node, room, ofDisk ? "logs and " : "", roomRunsOutAt(), refusal);
         // Three logs have nine replicas, so one of four nodes still holds them all.
         String nodes = beats.size() < 5 ? " nodes (to five or more)" : " nodes";
         // Another program may have filled it, and a shorter span cannot be taken back.
-        return trouble + (ofDisk ? " Free some disk, add" : " Add") + nodes + ", or remember them for less than "
+        return trouble + (ofDisk ? " Free some disk, add" : " Add") + nodes + ", or remember identities for less than "
                 + Durations.format(retention.rememberS())
-                + " with `switchyard retention --remember TIME`.";
+                + " with `switchyard retention --remember TIME`."
+                + (ofDisk ? " A shorter `--log` frees disk too." : "");
     }
 }
