@@ -233,7 +233,7 @@ public final class KafkaSource {
         }
         limit.startPoll(deliveries.pollBytes(offsets.partitions().size()));
         try {
-            return consumer.poll(deliveries.isEmpty() ? IDLE_POLL : BUSY_POLL);
+            return consumer.poll(deliveries.isEmpty() && !offsets.hasUncommitted() ? IDLE_POLL : BUSY_POLL);
         } catch (OffsetOutOfRangeException e) {
             if (!offsets.noteDropped(e.offsetOutOfRangePartitions())) {
                 attempt(() -> reposition(e)); // If this fails, the next fetch finds the same again.

@@ -75,14 +75,17 @@ public final class ClientStores {
             return CompletableFuture.completedFuture(Verdicts.of(Outcome.NOT_LEADER));
         }
         ClientCheck.Passed passed = check.onlyValid(events);
-        return inbox.store(passed.run()).thenApply(receipt -> verdicts(passed, receipt));
+        CompletableFuture<Receipt> receipt = new CompletableFuture<>();
+        Bytes unstored = inbox.store(passed.rows(), passed.places().cardinality(), passed.pieces(), receipt);
+        return receipt.thenApply(given -> verdicts(passed, unstored, given));
     }
 
-    private Verdicts verdicts(ClientCheck.Passed passed, Receipt receipt) {
+    /** @param unstored has all that passed, if none is stored */
+    private Verdicts verdicts(ClientCheck.Passed passed, Bytes unstored, Receipt receipt) {
         if (receipt.inDoubt()) {
             return Verdicts.of(Outcome.IN_DOUBT);
         }
-        if (receipt.stored().isEmpty() && hasTimely(passed.run())) {
+        if (receipt.stored().isEmpty() && hasTimely(unstored)) {
             return Verdicts.of(Outcome.NO_ROOM);
         }
         metrics.countStoredForClient(receipt.stored().cardinality());

@@ -32,12 +32,13 @@ public final class ClientCheck {
     private final RequestArrays arrays = new RequestArrays(Runtime.getRuntime().maxMemory() / 256);
 
     /**
-     * A run of its own, with the events that passed.
+     * The events that passed.
      *
+     * @param rows lent until this thread's next check. They do not end with their pieces.
      * @param places theirs in what the client sent
      * @param of how many it sent
      */
-    public record Passed(Bytes run, BitSet places, int of) {}
+    public record Passed(Bytes rows, PieceTable pieces, BitSet places, int of) {}
 
     /** For events that are stored before any log has seen them, so it checks all that a log does. Throws {@link MalformedException}. */
     public Passed onlyValid(Bytes events) {
@@ -52,7 +53,7 @@ public final class ClientCheck {
                 check.append(event, run);
             }
         }
-        return new Passed(check.pieces().ended(run.bytes()), places, count);
+        return new Passed(run.bytes(), check.pieces(), places, count);
     }
 
     /** Has the run judged, with a stand-in that no partition accepts in the place of each event that fails. */

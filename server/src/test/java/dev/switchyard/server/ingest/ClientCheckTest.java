@@ -33,19 +33,18 @@ class ClientCheckTest {
 
         assertThat(passed.of()).isEqualTo(5);
         assertThat(passed.places().stream()).containsExactly(0, 4);
-        assertThat(rests(passed.run())).containsExactly("", DATA);
+        assertThat(rests(ended(passed))).containsExactly("", DATA);
     }
 
     @Test
     void aClientsOwnPackingIsRefusedAndItsPiecesAreLeftBehind() {
-        Bytes packed =
-                check.onlyValid(write(new Encoder(), "acme", DATA).bytes()).run();
+        Bytes packed = ended(check.onlyValid(write(new Encoder(), "acme", DATA).bytes()));
         assertThatThrownBy(() -> check.onlyValid(packed)).isInstanceOf(MalformedException.class);
 
         Encoder run = write(new Encoder(), "acme", "");
         int length = run.size();
         run.putFixed(1).putFixed(0).putFixed(-1).putUtf8("no definitions");
-        assertThat(new ClientCheck().onlyValid(run.bytes()).run().length()).isEqualTo(length);
+        assertThat(new ClientCheck().onlyValid(run.bytes()).rows().length()).isEqualTo(length);
     }
 
     @Test
@@ -58,7 +57,7 @@ class ClientCheckTest {
             damaged[random.nextInt(damaged.length)] = (byte) random.nextInt(256);
             Bytes run;
             try {
-                run = check.onlyValid(Bytes.of(damaged)).run();
+                run = ended(check.onlyValid(Bytes.of(damaged)));
             } catch (MalformedException refused) {
                 continue;
             }
@@ -68,6 +67,10 @@ class ClientCheckTest {
             }
         }
         assertThat(passed).isGreaterThan(10_000);
+    }
+
+    private static Bytes ended(ClientCheck.Passed passed) {
+        return passed.pieces().ended(passed.rows());
     }
 
     private static Encoder write(Encoder run, String tenant, String rest) {
