@@ -12,7 +12,6 @@ import dev.switchyard.routing.LeaderDirectory;
 import dev.switchyard.routing.Router;
 import dev.switchyard.routing.RoutingPolicy;
 import dev.switchyard.routing.RpcCarrier;
-import dev.switchyard.routing.StoreProtocol;
 import dev.switchyard.transport.Loops;
 import dev.switchyard.transport.Network;
 import dev.switchyard.transport.Rpc;
@@ -201,8 +200,7 @@ public final class ClientBuilder {
     }
 
     private Router storing(EventRouter homes, Rpc rpc, RoutingPolicy policy, ScheduledExecutorService loop) {
-        InboxRouter router =
-                new InboxRouter(homes, new RpcCarrier(rpc, StoreProtocol.STORE, giveUpAfter), policy, zone, loop);
+        InboxRouter router = new InboxRouter(homes, rpc, policy, zone, loop);
         new InboxFinder(rpc, List.copyOf(addresses), zone, loop, router::learn).start();
         return router;
     }

@@ -121,14 +121,14 @@ final class InboxChoice {
         return begin(choice.quickest(usable(tried, nowMs), nowMs * NS_PER_MS), nowMs);
     }
 
-    void stored(Pick pick, long nowMs) {
-        heard(pick, nowMs);
+    void stored(Pick pick, int busyPercent, long nowMs) {
+        heard(pick, busyPercent, nowMs);
         pick.candidate.uselessSinceMs = NEVER;
     }
 
     /** It is not slow for that, and may have an inbox with room a moment later. */
-    void turnedAway(Pick pick, long nowMs) {
-        heard(pick, nowMs);
+    void turnedAway(Pick pick, int busyPercent, long nowMs) {
+        heard(pick, busyPercent, nowMs);
         rest(pick.candidate, nowMs);
     }
 
@@ -137,8 +137,8 @@ final class InboxChoice {
         rest(pick.candidate, nowMs);
     }
 
-    private static void heard(Pick pick, long nowMs) {
-        pick.by.answered(pick.attempt, new AckTiming(), nowMs * NS_PER_MS);
+    private static void heard(Pick pick, int busyPercent, long nowMs) {
+        pick.by.answered(pick.attempt, new AckTiming().busy(busyPercent), nowMs * NS_PER_MS);
         pick.candidate.heardMs = nowMs;
     }
 

@@ -101,13 +101,19 @@ final class InboxQueue {
         departIfDue(nowMs);
     }
 
-    void answered(Attempt attempt, Verdicts verdicts, long nowMs) {
-        Parcel parcel = attempt.parcel;
-        if (verdicts.outcome() != Verdicts.Outcome.JUDGED || verdicts.codes().length != parcel.chunk.count()) {
-            failed(attempt, Setback.of(verdicts.outcome()), true, nowMs);
+    void answered(Attempt attempt, StoreProtocol.Reply reply, long nowMs) {
+        Verdicts verdicts = reply.verdicts();
+        if (verdicts.outcome() == Verdicts.Outcome.IN_DOUBT) {
+            failed(attempt, Setback.UNSTORED, nowMs);
             return;
         }
-        nodes.stored(attempt.pick, nowMs);
+        Parcel parcel = attempt.parcel;
+        if (verdicts.outcome() != Verdicts.Outcome.JUDGED || verdicts.codes().length != parcel.chunk.count()) {
+            nodes.turnedAway(attempt.pick, reply.busyPercent(), nowMs);
+            tryElsewhere(attempt, Setback.of(verdicts.outcome()), nowMs);
+            return;
+        }
+        nodes.stored(attempt.pick, reply.busyPercent(), nowMs);
         parcel.awaited.remove(attempt.pick);
         if (!flying.contains(parcel)) {
             return;
@@ -128,13 +134,12 @@ final class InboxQueue {
         departIfDue(nowMs);
     }
 
-    /** @param byReply whether the node itself said so */
-    void failed(Attempt attempt, Setback setback, boolean byReply, long nowMs) {
-        if (byReply && setback.kind() != Setback.Kind.IN_DOUBT) {
-            nodes.turnedAway(attempt.pick, nowMs);
-        } else {
-            nodes.failed(attempt.pick, nowMs);
-        }
+    void failed(Attempt attempt, Setback setback, long nowMs) {
+        nodes.failed(attempt.pick, nowMs);
+        tryElsewhere(attempt, setback, nowMs);
+    }
+
+    private void tryElsewhere(Attempt attempt, Setback setback, long nowMs) {
         Parcel parcel = attempt.parcel;
         parcel.awaited.remove(attempt.pick);
         if (flying.contains(parcel)) {

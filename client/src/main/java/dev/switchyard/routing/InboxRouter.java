@@ -3,11 +3,13 @@ package dev.switchyard.routing;
 import dev.switchyard.client.BatchResult;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Partitioner;
-import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.routing.InboxQueue.Attempt;
+import dev.switchyard.routing.StoreProtocol.Reply;
 import dev.switchyard.transport.Failures;
 import dev.switchyard.transport.Loops;
+import dev.switchyard.transport.Rpc;
 import dev.switchyard.transport.TaskLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -24,7 +26,8 @@ public final class InboxRouter implements Router {
     private static final Partitioner UNDIVIDED = new Partitioner(1, 1, 1);
 
     private final EventRouter homes;
-    private final Carrier carrier;
+    private final Rpc rpc;
+    private final Duration patience;
     private final ScheduledExecutorService loop;
     private final InboxChoice nodes;
     private final InboxQueue queue;
@@ -35,17 +38,13 @@ public final class InboxRouter implements Router {
     /**
      * Until it has {@linkplain #learn learned} of nodes, all events go to their logs.
      *
-     * @param carrier calls {@link StoreProtocol#STORE}
      * @param zone the sender's, if it has said
      */
     public InboxRouter(
-            EventRouter homes,
-            Carrier carrier,
-            RoutingPolicy policy,
-            @Nullable String zone,
-            ScheduledExecutorService loop) {
+            EventRouter homes, Rpc rpc, RoutingPolicy policy, @Nullable String zone, ScheduledExecutorService loop) {
         this.homes = homes;
-        this.carrier = carrier;
+        this.rpc = rpc;
+        patience = Duration.ofMillis(policy.patienceMs());
         this.loop = loop;
         nodes = new InboxChoice(zone, new SplittableRandom());
         queue = new InboxQueue(policy, nodes, attempt -> loop.execute(() -> send(attempt)), homes::adopt);
@@ -104,17 +103,17 @@ public final class InboxRouter implements Router {
     }
 
     private void send(Attempt attempt) {
-        carrier.carry(attempt.pick().address(), List.of(attempt.run()))
-                .get(0)
-                .whenComplete((verdicts, failure) -> loop.execute(() -> land(attempt, verdicts, failure)));
+        rpc.call(attempt.pick().address(), StoreProtocol.STORE, patience, Run.encode(List.of(attempt.run())))
+                .thenApply(Reply::decode)
+                .whenComplete((reply, failure) -> loop.execute(() -> land(attempt, reply, failure)));
     }
 
-    private void land(Attempt attempt, Verdicts verdicts, @Nullable Throwable failure) {
+    private void land(Attempt attempt, Reply reply, @Nullable Throwable failure) {
         synchronized (homes) {
             if (failure == null) {
-                queue.answered(attempt, verdicts, Loops.nowMs());
+                queue.answered(attempt, reply, Loops.nowMs());
             } else {
-                queue.failed(attempt, Setback.of(Failures.of(failure)), false, Loops.nowMs());
+                queue.failed(attempt, Setback.of(Failures.of(failure)), Loops.nowMs());
             }
         }
     }

@@ -14,6 +14,7 @@ import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Verdicts.Outcome;
 import dev.switchyard.routing.InboxQueue.Attempt;
 import dev.switchyard.routing.StoreProtocol.Node;
+import dev.switchyard.routing.StoreProtocol.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,6 +37,7 @@ class InboxQueueTest {
     private final InboxQueue queue =
             new InboxQueue(RoutingPolicy.forClient(PATIENCE), nodes, attempts::add, takenHome::add);
     private long nowMs = 1_000;
+    private String busiest = "";
 
     InboxQueueTest() {
         nodes.learn(cluster(30));
@@ -68,7 +70,7 @@ class InboxQueueTest {
     void whatAnInboxLeavesGoesHomeAndIsNotInDoubt() {
         Delivery sent = send(3);
         byte stored = Verdict.STORED.code();
-        queue.answered(attempts.get(0), new Verdicts(Outcome.JUDGED, 77, new byte[] {stored, 0, stored}), nowMs);
+        answer(attempts.get(0), new Verdicts(Outcome.JUDGED, 77, new byte[] {stored, 0, stored}));
 
         assertThat(sent.done).isNotDone();
         takenHome.get(0).settle(new byte[] {Verdict.TOO_LATE.code()}, 75);
@@ -82,7 +84,7 @@ class InboxQueueTest {
         for (int parcel = 0; parcel < 3; parcel++) {
             send(1_000);
             for (int next = 3 * parcel; next < attempts.size(); next++) {
-                queue.answered(attempts.get(next), Verdicts.of(Outcome.NO_ROOM), nowMs);
+                answer(attempts.get(next), Verdicts.of(Outcome.NO_ROOM));
             }
         }
 
@@ -97,12 +99,12 @@ class InboxQueueTest {
     @Test
     void anEventThatGoesHomeWhileAnInboxMayHaveItIsInDoubt() {
         send(1);
-        queue.answered(attempts.get(0), Verdicts.of(Outcome.IN_DOUBT), nowMs);
-        queue.answered(attempts.get(1), new Verdicts(Outcome.JUDGED, 77, new byte[1]), nowMs);
+        answer(attempts.get(0), Verdicts.of(Outcome.IN_DOUBT));
+        answer(attempts.get(1), new Verdicts(Outcome.JUDGED, 77, new byte[1]));
         pass(InboxQueue.GATHER_MS);
         send(1);
         pass(InboxQueue.SILENT_MS);
-        queue.answered(attempts.get(3), new Verdicts(Outcome.JUDGED, 77, new byte[1]), nowMs);
+        answer(attempts.get(3), new Verdicts(Outcome.JUDGED, 77, new byte[1]));
 
         assertThat(takenHome).hasSize(2).allMatch(chunk -> chunk.inDoubt);
     }
@@ -156,6 +158,17 @@ class InboxQueueTest {
     }
 
     @Test
+    void aNodeWhoseCoresAreFullIsSpared() {
+        busiest = serve(300, 10, node -> true).iterator().next();
+        serve(2_000, 10, node -> true);
+        serve(400, 10, node -> true);
+
+        assertThat(attempts)
+                .filteredOn(attempt -> attempt.pick().address().equals(busiest))
+                .hasSizeLessThan(20);
+    }
+
+    @Test
     void nodesThatStayUselessAreReplaced() {
         Set<String> first = serve(300, 10, node -> true);
         serve((int) (2 * InboxChoice.REPLACE_AFTER_MS / InboxQueue.GATHER_MS), 10, node -> !first.contains(node));
@@ -176,7 +189,7 @@ class InboxQueueTest {
                 if (hasRoom.test(attempt.pick().address())) {
                     store(attempt);
                 } else {
-                    queue.answered(attempt, Verdicts.of(Outcome.NO_ROOM), nowMs);
+                    answer(attempt, Verdicts.of(Outcome.NO_ROOM));
                 }
             }
             pass(InboxQueue.GATHER_MS);
@@ -205,7 +218,12 @@ class InboxQueueTest {
     private void store(Attempt attempt) {
         byte[] codes = new byte[count(attempt)];
         Arrays.fill(codes, Verdict.STORED.code());
-        queue.answered(attempt, new Verdicts(Outcome.JUDGED, LOGGED_BY_S, codes), nowMs);
+        answer(attempt, new Verdicts(Outcome.JUDGED, LOGGED_BY_S, codes));
+    }
+
+    private void answer(Attempt attempt, Verdicts verdicts) {
+        Reply sent = new Reply(verdicts, attempt.pick().address().equals(busiest) ? 100 : 50);
+        queue.answered(attempt, Reply.decode(sent.encode()), nowMs);
     }
 
     private static int count(Attempt attempt) {

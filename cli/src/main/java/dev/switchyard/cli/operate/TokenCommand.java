@@ -9,6 +9,7 @@ import dev.switchyard.core.control.Command.RevokeToken;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.protocol.Acks;
+import dev.switchyard.protocol.ClusterVersion;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -63,8 +64,13 @@ public final class TokenCommand extends CommandGroup {
         public Integer call() {
             String token = Founding.newToken();
             CreateToken create = new CreateToken(name, Tokens.hash(token), role, tenant, acks);
+            Operator operator = connect();
+            // Control refuses it too, but a node of release 0.6 could only say that it cannot read the command.
+            if (acks == Acks.STORED && operator.status().clusterVersion() < ClusterVersion.THIRD) {
+                throw Failure.refused("no token can ask for stored acks until you run `switchyard upgrade finalize`");
+            }
             try {
-                connect().execute(create);
+                operator.execute(create);
             } catch (ApiException e) {
                 if (e.outcomeUnknown()) {
                     throw Failure.unknown(e.getMessage() + ". If `token list` shows " + name

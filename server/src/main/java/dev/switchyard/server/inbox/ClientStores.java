@@ -9,7 +9,6 @@ import dev.switchyard.protocol.MalformedException;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Verdicts.Outcome;
-import dev.switchyard.routing.Answers;
 import dev.switchyard.routing.IngestProtocol;
 import dev.switchyard.routing.PartitionIngress;
 import dev.switchyard.routing.Run;
@@ -17,11 +16,11 @@ import dev.switchyard.routing.StoreProtocol;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.ingest.ClientCheck;
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.server.overload.BusyCores;
 import dev.switchyard.server.overload.ClientTurns;
 import dev.switchyard.server.overload.Turnstile;
 import dev.switchyard.transport.RpcRegistry;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -43,11 +42,12 @@ public final class ClientStores {
 
     /** @param loop for requests that have waited for their turn */
     public void serve(RpcRegistry clientPort, Turnstile turnstile, Executor loop) {
+        BusyCores cores = new BusyCores(link::isSaidToStall);
         PartitionIngress inTurn = new ClientTurns(turnstile, (anyLog, events) -> store(events), loop);
         clientPort.register(
                 StoreProtocol.STORE,
                 request -> inTurn.submit(0, onlyRun(request))
-                        .thenApply(verdicts -> new Answers(List.of(Optional.of(verdicts)), 0, false).encode()));
+                        .thenApply(verdicts -> new StoreProtocol.Reply(verdicts, cores.percent()).encode()));
         clientPort.register(StoreProtocol.NODES, request -> {
             IngestProtocol.open(request);
             return CompletableFuture.completedFuture(nodes().encode());
