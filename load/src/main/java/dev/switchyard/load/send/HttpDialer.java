@@ -13,7 +13,9 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpContentDecompressor;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpVersion;
@@ -55,6 +57,7 @@ final class HttpDialer {
                 .set(HttpHeaderNames.HOST, endpoints.urls().get(node).getAuthority())
                 .set(HttpHeaderNames.AUTHORIZATION, "Bearer " + endpoints.token())
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, body.readableBytes());
+        request.headers().set(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.GZIP);
         if (storedAcks) {
             request.headers().set("prefer", "respond-async");
         }
@@ -75,7 +78,11 @@ final class HttpDialer {
                             channel.pipeline().addLast(tls.newHandler(channel.alloc(), url.getHost(), port));
                         }
                         channel.pipeline()
-                                .addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_REPLY_BYTES), replies);
+                                .addLast(
+                                        new HttpClientCodec(),
+                                        new HttpContentDecompressor(MAX_REPLY_BYTES),
+                                        new HttpObjectAggregator(MAX_REPLY_BYTES),
+                                        replies);
                     }
                 })
                 .connect(url.getHost(), port);

@@ -20,6 +20,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,9 +32,12 @@ final class ReplyWriter {
     /** A socket's buffer takes about this much at once. */
     private static final int LARGE_BYTES = 512 * 1024;
 
-    private static final byte[] PLAIN_HEAD = plainHead("");
-    private static final byte[] PLAIN_READ_HEAD =
-            plainHead("cache-control: no-store\r\nX-Content-Type-Options: nosniff\r\n");
+    private static final String PLAIN_LINES = plainLines("");
+    /** Those of a reply to events, whose values need no check. */
+    private static final Set<String> PLAIN_HEADERS = Set.of(AckTiming.HEADER, "Preference-Applied", "Content-Encoding");
+
+    private static final String PLAIN_READ_LINES =
+            plainLines("cache-control: no-store\r\nX-Content-Type-Options: nosniff\r\n");
 
     private final ChannelHandlerContext context;
     private final HttpRequest request;
@@ -56,9 +60,8 @@ final class ReplyWriter {
         response = held == null ? room.refusal(exchange.reader()).response() : wanted;
     }
 
-    private static byte[] plainHead(String moreLines) {
-        return ("HTTP/1.1 200 OK\r\ncontent-type: " + Response.JSON + "\r\n" + moreLines + "content-length: ")
-                .getBytes(US_ASCII);
+    private static String plainLines(String more) {
+        return "\r\ncontent-type: " + Response.JSON + "\r\n" + more + "content-length: ";
     }
 
     int status() {
@@ -101,11 +104,11 @@ final class ReplyWriter {
 
     /** Nearly every reply is one of these. */
     private boolean isPlain() {
-        return status() == 200
+        return (status() == 200 || status() == 202)
                 && !isHead()
                 && request.protocolVersion().equals(HttpVersion.HTTP_1_1)
                 && response.contentType().equals(Response.JSON)
-                && response.headers().size() == (response.headers().containsKey(AckTiming.HEADER) ? 1 : 0)
+                && PLAIN_HEADERS.containsAll(response.headers().keySet())
                 && response.rest() == null
                 && response.body().length() <= SLICE_BYTES;
     }
@@ -114,16 +117,17 @@ final class ReplyWriter {
     private void writeAtOnce(Runnable then) {
         onProgress.run();
         Bytes body = response.body();
-        String timing = response.headers().get(AckTiming.HEADER);
-        byte[] endOfHead = (timing == null
-                        ? body.length() + "\r\n\r\n"
-                        : body.length() + "\r\n" + AckTiming.HEADER + ": " + timing + "\r\n\r\n")
-                .getBytes(US_ASCII);
-        byte[] head = request.method().equals(HttpMethod.POST) ? PLAIN_HEAD : PLAIN_READ_HEAD;
+        StringBuilder lines = new StringBuilder(256)
+                .append(status() == 200 ? "HTTP/1.1 200 OK" : "HTTP/1.1 202 Accepted")
+                .append(request.method().equals(HttpMethod.POST) ? PLAIN_LINES : PLAIN_READ_LINES)
+                .append(body.length());
+        response.headers()
+                .forEach((name, value) ->
+                        lines.append("\r\n").append(name).append(": ").append(value));
+        byte[] head = lines.append("\r\n\r\n").toString().getBytes(US_ASCII);
         ByteBuf whole = context.alloc()
-                .ioBuffer(head.length + endOfHead.length + body.length())
+                .ioBuffer(head.length + body.length())
                 .writeBytes(head)
-                .writeBytes(endOfHead)
                 .writeBytes(body.array(), body.offset(), body.length());
         // A closed connection has no encoder, and fails any write.
         Objects.requireNonNullElse(context.pipeline().context(HttpResponseEncoder.class), context)

@@ -165,7 +165,8 @@ public final class EventsRoute {
         boolean stores = Preferences.wantsStored(request);
         PieceTable table = backfill ? null : pieces.current();
         DecodedEvents events = EventBody.decode(request.headers(), body, run, table);
-        VerdictWriter writer = new VerdictWriter(texts, events.count(), events.problems(), metrics, bodies.bytes());
+        VerdictWriter writer = new VerdictWriter(texts, events.count(), events.problems(), metrics, bodies.bytes())
+                .answering(request.headers());
         clock.lap(Phase.DECODE);
         if (events.invalid().isEmpty()) {
             return judge(events, stores, table)

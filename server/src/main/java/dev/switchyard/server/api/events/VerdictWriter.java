@@ -12,6 +12,7 @@ import dev.switchyard.protocol.Verdict;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.transport.ByteBudget;
+import io.netty.handler.codec.http.HttpHeaders;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +29,11 @@ final class VerdictWriter {
     /** So many accepted events in a row are copied at once. */
     private static final int LONGEST_ROW = 64;
 
+    /** A shorter reply fits in a packet or two, and is not worth its sender's inflating. */
+    private static final int LEAST_GZIPPED_EVENTS = 50;
+
+    private static final int SHORTEST_DEFLATED_ROW = 8;
+
     private static final int VERDICTS = Verdict.values().length;
 
     /** A reply is nearly always written at once, so one buffer for each thread serves them all, and stays in its cache. */
@@ -42,6 +48,7 @@ final class VerdictWriter {
     private final ByteBudget room;
     private Bytes unknown = Bytes.EMPTY;
     private @Nullable String unknownDetail;
+    private @Nullable GzippedReply gzipped;
 
     private record Result(
             String status,
@@ -56,8 +63,34 @@ final class VerdictWriter {
 
     private record Stored(String status, Instant loggedBy) {}
 
-    /** @param repeated {@link #LONGEST_ROW} results, each with a comma after it */
-    private record Accepted(long loggedAtS, Bytes repeated) {}
+    /** One result, for rows of it. */
+    private static final class Accepted {
+        final long loggedAtS;
+
+        /** {@link #LONGEST_ROW} times, each with a comma after it. */
+        private final byte[] repeated;
+
+        /** By a row's length, without its last comma. Races are harmless. */
+        private final @Nullable Bytes[] deflated = new Bytes[LONGEST_ROW + 1];
+
+        Accepted(long loggedAtS, Bytes one) {
+            this.loggedAtS = loggedAtS;
+            repeated = (new String(one.copy(), UTF_8) + ",").repeat(LONGEST_ROW).getBytes(UTF_8);
+        }
+
+        void put(int events, Encoder out, @Nullable GzippedReply gzipped) {
+            int length = repeated.length / LONGEST_ROW * events;
+            if (gzipped != null && events >= SHORTEST_DEFLATED_ROW) {
+                Bytes known = deflated[events];
+                if (known == null) {
+                    known = GzippedReply.deflate(repeated, length - 1);
+                    deflated[events] = known;
+                }
+                gzipped.note(out.size(), length - 1, known);
+            }
+            out.putRaw(repeated, 0, length);
+        }
+    }
 
     /** The texts that all of a node's requests share. */
     static final class Texts {
@@ -76,16 +109,16 @@ final class VerdictWriter {
                     "too_early", "the time is over " + Durations.format(settings.maxFutureS()) + " ahead of log time");
         }
 
-        private void putAccepted(boolean stored, long loggedAtS, int events, Encoder out) {
+        private Accepted accepted(boolean stored, long loggedAtS) {
             int slot = (int) (loggedAtS & 1) + (stored ? 2 : 0);
             Accepted known = accepted[slot];
-            if (known == null || known.loggedAtS() != loggedAtS) {
+            if (known == null || known.loggedAtS != loggedAtS) {
                 Instant time = Instant.ofEpochSecond(loggedAtS);
                 Bytes one = Json.encode(stored ? new Stored("stored", time) : new Result("accepted", time, null, null));
-                known = new Accepted(loggedAtS, Bytes.utf8((new String(one.copy(), UTF_8) + ",").repeat(LONGEST_ROW)));
+                known = new Accepted(loggedAtS, one);
                 accepted[slot] = known;
             }
-            out.putRaw(known.repeated().array(), 0, known.repeated().length() / LONGEST_ROW * events);
+            return known;
         }
     }
 
@@ -99,6 +132,12 @@ final class VerdictWriter {
         this.count = count;
         this.problems = problems;
         this.metrics = metrics;
+    }
+
+    /** Gzips a long reply, if the request's headers allow it. */
+    VerdictWriter answering(HttpHeaders request) {
+        gzipped = count >= LEAST_GZIPPED_EVENTS && GzippedReply.isAccepted(request) ? new GzippedReply() : null;
+        return this;
     }
 
     /** @param judged the gateway's answer for the valid events; null if there were none */
@@ -118,14 +157,23 @@ final class VerdictWriter {
         out.truncate(out.size() - Math.min(1, count));
         metrics.countHttpEvents(counts, problems.size());
         Bytes body = out.putByte(']').putByte('}').bytes();
-        int heldBytes = out.array().length;
-        room.takeAnyway(heldBytes);
         int status = status(counts, judged);
         Map<String, String> headers =
                 status == 202 ? Map.of("Preference-Applied", Preferences.RESPOND_ASYNC) : Map.of();
+        if (gzipped == null || !gzipped.isWorthIt()) {
+            return held(status, body, headers, () -> giveBack(out));
+        }
+        Response reply = held(status, gzipped.of(body), headers, () -> {});
+        giveBack(out);
+        return reply.withHeader("Content-Encoding", "gzip");
+    }
+
+    private Response held(int status, Bytes body, Map<String, String> headers, Runnable written) {
+        int heldBytes = body.array().length;
+        room.takeAnyway(heldBytes);
         return new Response(status, Response.JSON, body, headers, null, () -> {
             room.give(heldBytes);
-            giveBack(out);
+            written.run();
         });
     }
 
@@ -135,7 +183,8 @@ final class VerdictWriter {
             int row = 1;
             if (verdict == Verdict.ACCEPTED || verdict == Verdict.STORED) {
                 row = acceptedTogether(judged, event, Math.min(until, event + LONGEST_ROW));
-                texts.putAccepted(verdict == Verdict.STORED, judged.loggedAtS(event), row, out);
+                texts.accepted(verdict == Verdict.STORED, judged.loggedAtS(event))
+                        .put(row, out, gzipped);
             } else {
                 out.putRaw(notAccepted(judged, event)).putByte(',');
             }

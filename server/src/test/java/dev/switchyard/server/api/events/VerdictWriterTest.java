@@ -10,13 +10,19 @@ import dev.switchyard.protocol.Verdict;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.metrics.NodeMetrics;
 import dev.switchyard.transport.ByteBudget;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -84,5 +90,48 @@ class VerdictWriterTest {
                     .map(result -> result.valueStream().map(JsonNode::asText).collect(Collectors.joining(" ")))
                     .isEqualTo(expected);
         }
+    }
+
+    @Test
+    void aGzippedReplyInflatesToThePlainOneAndIsFarShorter() throws IOException {
+        Random random = new Random(1);
+        for (int count : List.of(50, 63, 64, 65, 128, 1000, 30_000)) {
+            for (int duplicatesPercent : List.of(0, 1, 30)) {
+                // The largest has more text without a row than one stored block takes.
+                List<Integer> timesS = IntStream.range(0, count)
+                        .mapToObj(event -> event >= 8 && (random.nextInt(100) < duplicatesPercent || event > 20_000)
+                                ? 0
+                                : 1 + event / 700)
+                        .toList();
+                byte[] plain = reply(timesS, "identity").body().copy();
+
+                Response gzipped = reply(timesS, "gzip, deflate");
+
+                assertThat(gzipped.headers()).containsEntry("Content-Encoding", "gzip");
+                assertThat(new GZIPInputStream(
+                                        new ByteArrayInputStream(gzipped.body().copy()))
+                                .readAllBytes())
+                        .isEqualTo(plain);
+                if (count == 1000 && duplicatesPercent <= 1) {
+                    assertThat(gzipped.body().length()).isLessThan(plain.length / 15);
+                }
+            }
+        }
+    }
+
+    @Test
+    void onlyASenderThatAcceptsGzipGetsIt() {
+        List<Integer> timesS = Collections.nCopies(100, 1);
+
+        assertThat(List.of("gzip", "GZIP", "br, gzip", "deflate,gzip;q=0.5,br", "gzip ; q=1.0", "gzip;q=0.001"))
+                .allMatch(codings -> !reply(timesS, codings).headers().isEmpty());
+        assertThat(List.of("", "identity", "br", "gzip;q=0", "gzip;q=0.000, br", "x-gzipped", "nogzip"))
+                .allMatch(codings -> reply(timesS, codings).headers().isEmpty());
+    }
+
+    private Response reply(List<Integer> timesS, String acceptEncoding) {
+        return new VerdictWriter(texts, timesS.size(), new TreeMap<>(), new NodeMetrics(), new ByteBudget(1 << 20))
+                .answering(new DefaultHttpHeaders().set("Accept-Encoding", acceptEncoding))
+                .write(new Judged(timesS));
     }
 }
