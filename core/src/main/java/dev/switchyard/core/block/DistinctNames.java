@@ -1,6 +1,5 @@
 package dev.switchyard.core.block;
 
-import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Partitioner;
@@ -34,17 +33,19 @@ final class DistinctNames {
         makeRoom(count);
         byte[] array = names.array();
         for (int i = from; i < from + count; i++) {
-            int offset = names.offset(numbers[i]);
-            int length = names.length(numbers[i]);
-            numbers[i] = length <= SHORT_BYTES && offset <= array.length - SHORT_BYTES
-                    ? numberShort(array, offset, length)
-                    : numberAny(array, offset, length);
+            numbers[i] = find(array, names.offset(numbers[i]), names.length(numbers[i]));
         }
     }
 
-    int number(Bytes name) {
+    int number(byte[] array, int offset, int length) {
         makeRoom(1);
-        return numberAny(name.array(), name.offset(), name.length());
+        return find(array, offset, length);
+    }
+
+    private int find(byte[] array, int offset, int length) {
+        return length <= SHORT_BYTES && offset <= array.length - SHORT_BYTES
+                ? numberShort(array, offset, length)
+                : numberAny(array, offset, length);
     }
 
     private void makeRoom(int names) {
@@ -116,10 +117,24 @@ final class DistinctNames {
         return starts[size];
     }
 
-    /** The definitions, valid until the next name. It begins again. */
-    Bytes take() {
-        Bytes all = new Bytes(text, 0, starts[size]);
+    int size() {
+        return size;
+    }
+
+    /** The names end to end. It goes on for two words after them. */
+    byte[] text() {
+        return roomForText(2 * Long.BYTES);
+    }
+
+    int offset(int number) {
+        return starts[number];
+    }
+
+    int length(int number) {
+        return starts[number + 1] - starts[number];
+    }
+
+    void clear() {
         size = 0;
-        return all;
     }
 }

@@ -86,8 +86,23 @@ final class EventColumns {
         numbers.pieces().translate(rests.pieces, firstPiece, rests.pieceCount() - firstPiece);
     }
 
+    /** Appends all of another block, whose names are defined after so many of each kind. */
+    void addAfter(EventColumns other, int seriesBefore, int sourcesBefore, int piecesBefore) {
+        int first = count;
+        int firstPiece = rests.pieceCount();
+        copy(other, 0, other.count);
+        for (int event = first; event < count; event++) {
+            series[event] += seriesBefore;
+            sources[event] += sourcesBefore;
+        }
+        int[] pieces = rests.pieces;
+        for (int i = firstPiece, end = rests.pieceCount(); i < end; i++) {
+            pieces[i] += piecesBefore & (-pieces[i] >> 31); // All but WHOLE.
+        }
+    }
+
     /** The caller must give their names and pieces this block's numbers. */
-    private void copy(EventColumns other, int from, int events) {
+    void copy(EventColumns other, int from, int events) {
         roomFor(events);
         System.arraycopy(other.series, from, series, count, events);
         System.arraycopy(other.sources, from, sources, count, events);

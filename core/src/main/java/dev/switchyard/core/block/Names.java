@@ -205,9 +205,15 @@ public final class Names {
             buckets = Arrays.copyOf(buckets, Math.max(starts.length, size));
         }
         for (; bucketed < size; bucketed++) {
-            Bytes tenant = decode(bucketed).getBytes();
-            buckets[bucketed] = (char) Partitioner.bucket(tenant.array(), tenant.offset(), tenant.length());
+            buckets[bucketed] = bucketAt(array(), offset(bucketed));
         }
         return buckets;
+    }
+
+    /** Of the series that begins there. */
+    static char bucketAt(byte[] array, int offset) {
+        Decoder series = new Decoder(new Bytes(array, offset, array.length - offset));
+        int length = series.getInt();
+        return (char) Partitioner.bucket(array, series.skip(length), length);
     }
 }

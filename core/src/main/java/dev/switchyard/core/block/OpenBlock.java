@@ -10,6 +10,9 @@ final class OpenBlock {
     final Dictionary names = Dictionary.empty();
     final EventColumns columns = new EventColumns();
 
+    /** For a packed run that was joined of several. */
+    final EventColumns part = new EventColumns();
+
     /** Its ids as they were sent, once it has been read for judging. */
     final IdentityParts spelledIds = new IdentityParts();
 
@@ -33,13 +36,6 @@ final class OpenBlock {
     /** From what the columns have for a piece to its number among the names. */
     int pieceNumber(int noted) {
         return hasPieceKeys ? rowPieces.number(noted) : noted;
-    }
-
-    /** For a block that defines all its own names. */
-    void read(EventBlock block) {
-        clear();
-        names.define(block);
-        columns.read(new BlockReader(block, names));
     }
 
     /** Appends an event as a row that needs nothing else. */

@@ -1,10 +1,12 @@
 package dev.switchyard.core.block;
 
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.MalformedException;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.PieceTable;
 import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -12,11 +14,12 @@ import org.jspecify.annotations.Nullable;
 public final class RunPacker {
     private final RowReader reader = new RowReader();
     private final OpenBlock open = new OpenBlock();
-    private final RunBuilder builder = new RunBuilder();
-    private final Encoder scratch = new Encoder();
+    private final EventPool kept = new EventPool();
+    private final PoolWriter writer = new PoolWriter();
     private OptionalLong lastTable = OptionalLong.empty();
     private int[] chosen = {};
     private int openBytes;
+    private int keptWeight;
 
     /**
      * Returns a new array. Or it returns the run itself, if that is packed already or has a fault, which is its leader's to tell.
@@ -78,23 +81,43 @@ public final class RunPacker {
         }
         OptionalLong table = open.rowPieces.tableId();
         if (table.isEmpty() || !table.equals(lastTable)) {
-            builder.forgetPieceNumbers();
+            kept.forgetPieceNumbers();
         }
         lastTable = table;
-        builder.add(open, chosen, 0, count, openBytes);
+        kept.addRows(open, chosen, count);
+        keptWeight += openBytes;
+    }
+
+    /** How many events it has kept. */
+    public int count() {
+        return kept.columns.count;
     }
 
     public boolean isEmpty() {
-        return builder.isEmpty();
+        return count() == 0;
     }
 
     /** About how long the next packed run is so far. */
     public int bytes() {
-        return builder.bytes();
+        return kept.bytes();
     }
 
     /** All that was kept since the last call, in a new array. */
     public Bytes take() {
-        return builder.take(scratch);
+        Bytes run = writer.writeAll(kept, keptWeight);
+        clear();
+        return run;
+    }
+
+    /** The same by log. */
+    public Map<Integer, List<Bytes>> takeSorted(RunSorter sorter, Partitioner homes) {
+        Map<Integer, List<Bytes>> runs = sorter.sort(kept, homes);
+        clear();
+        return runs;
+    }
+
+    private void clear() {
+        kept.clear();
+        keptWeight = 0;
     }
 }

@@ -41,7 +41,7 @@ public final class ScannedRun {
     /** The same, with the reader of the caller's thread. */
     public void scan(Bytes run, RowReader reader, Fingerprints fingerprints) {
         if (PackedRun.isPacked(run)) {
-            block.read(PackedRun.blockOf(run));
+            PackedRun.open(run, block);
             ids.read(block.columns.ids, 0, count());
             block.names.pieces().definitions.hashes(key.source);
         } else {

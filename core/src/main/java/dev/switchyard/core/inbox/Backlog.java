@@ -6,7 +6,6 @@ import dev.switchyard.core.timeline.Floors;
 import dev.switchyard.core.timeline.Hold;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
-import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
 import java.util.ArrayDeque;
@@ -24,11 +23,8 @@ import org.jspecify.annotations.Nullable;
  * timeline reaches that, any log may turn out to be it.
  */
 final class Backlog {
-    /** Leaves room for {@link Delivery#dated}. */
-    private static final int MOST_RUN_BYTES = EventFormat.MAX_RUN_BYTES - 2 * Long.BYTES;
-
     private final Settings settings;
-    private final RunSorter sorter = new RunSorter(MOST_RUN_BYTES);
+    private final RunSorter sorter = Contents.newSorter();
 
     /** By first index, and so also in the order of {@code logged_by}. */
     private final NavigableMap<Long, Bundle> bundles = new TreeMap<>();
@@ -45,7 +41,7 @@ final class Backlog {
     }
 
     /** @param runs null if they are only on the disk */
-    void add(InboxState.Stored stored, @Nullable List<Bytes> runs) {
+    void add(InboxState.Stored stored, @Nullable Contents runs) {
         if (unsettled.isEmpty() || !unsettled.getLast().tryAdd(stored, runs)) {
             Bundle bundle = new Bundle(stored, runs);
             bundles.put(bundle.firstIndex(), bundle);
@@ -89,7 +85,8 @@ final class Backlog {
     private void sort(Bundle bundle, Partitioner homes, Floors floors) {
         List.copyOf(bundle.parcels.values()).forEach(this::unlist);
         bundle.sortedBy = homes;
-        Map<Integer, List<Bytes>> sorted = bundle.unsorted == null ? null : sorter.sort(bundle.unsorted, homes);
+        Map<Integer, List<Bytes>> sorted =
+                bundle.unsorted == null ? null : Contents.sort(bundle.unsorted, homes, sorter);
         bundle.unsorted = null;
         IntStream all = sorted == null
                 ? IntStream.range(0, homes.logs())

@@ -43,7 +43,7 @@ final class Bundle {
 
     /** Null once it is sorted, or if an earlier leader stored it. */
     @Nullable
-    List<Bytes> unsorted;
+    List<Contents> unsorted;
 
     @Nullable
     Partitioner sortedBy;
@@ -53,7 +53,7 @@ final class Bundle {
 
     private long bytes;
 
-    Bundle(InboxState.Stored first, @Nullable List<Bytes> runs) {
+    Bundle(InboxState.Stored first, @Nullable Contents runs) {
         loggedByS = first.loggedByS();
         unsorted = runs == null ? null : new ArrayList<>();
         tryAdd(first, runs);
@@ -63,7 +63,7 @@ final class Bundle {
         return indexes.get(0);
     }
 
-    boolean tryAdd(InboxState.Stored next, @Nullable List<Bytes> runs) {
+    boolean tryAdd(InboxState.Stored next, @Nullable Contents runs) {
         if (sortedBy != null
                 || next.loggedByS() != loggedByS
                 || bytes >= FULL_BYTES
@@ -73,7 +73,7 @@ final class Bundle {
         indexes.add(next.index());
         bytes += next.bytes();
         if (unsorted != null && runs != null) {
-            unsorted.addAll(runs);
+            unsorted.add(runs);
         }
         return true;
     }

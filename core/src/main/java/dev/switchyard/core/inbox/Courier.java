@@ -20,6 +20,9 @@ final class Courier {
     /** No sender waits for a round, so they are slow and a home's entries are few. */
     private static final long ROUND_MS = 200;
 
+    /** By the golden ratio, so that any number of inboxes are spread evenly. */
+    private static final int PHASE_STEP_MS = 123;
+
     private static final int MOST_PARCELS_ON_THEIR_WAY = 8;
 
     /** A home that catches up gets events only a little ahead of its time, or it would have to park them all. */
@@ -48,8 +51,7 @@ final class Courier {
     private long nowMs;
     private long round;
     private long roundAtMs = Long.MIN_VALUE;
-    private long lastRoundMs = Long.MIN_VALUE;
-    private long tickS;
+    private long phaseMs;
     private boolean isReading;
     private boolean closed;
 
@@ -58,24 +60,21 @@ final class Courier {
         backlog = new Backlog(host.settings());
     }
 
+    /** Rounds that came together would keep every machine busy at once, and its acks waiting. */
+    void takeTurn(int inbox) {
+        phaseMs = (long) inbox * PHASE_STEP_MS;
+    }
+
     /** @param runs null if they are only on the disk */
-    void add(InboxState.Stored stored, @Nullable List<Bytes> runs) {
+    void add(InboxState.Stored stored, @Nullable Contents runs) {
         backlog.add(stored, runs);
     }
 
     /** Returns the time of the next round. */
     long poll(Timeline timeline, Floors newest, long timeMs) {
         nowMs = timeMs;
-        if (timeline.timeS() > tickS) {
-            // All inboxes hear of a tick together, so their rounds meet in one entry of each home. Half a round later,
-            // the
-            // last second's events are stored, and its commits are over.
-            tickS = timeline.timeS();
-            roundAtMs = Math.min(lastRoundMs + ROUND_MS, nowMs) + ROUND_MS / 2;
-        }
         if (nowMs >= roundAtMs) {
-            lastRoundMs = nowMs;
-            roundAtMs = nowMs + ROUND_MS;
+            roundAtMs = nowMs + ROUND_MS - Math.floorMod(nowMs - phaseMs, ROUND_MS);
             round++;
             floors = floors.raisedTo(newest);
             backlog.follow(timeline, floors);

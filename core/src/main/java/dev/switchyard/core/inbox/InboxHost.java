@@ -23,6 +23,14 @@ public interface InboxHost extends Log {
     /** The time between two entries under a steady load. */
     long lingerMs();
 
+    /**
+     * An entry with so many events for each log is sorted before it is stored. With fewer, what each run repeats costs more than to
+     * gather a round's entries. See journal/cost-of-a-stored-event.md.
+     */
+    default int leastEventsForAHome() {
+        return 200;
+    }
+
     /** Takes it to its home's leader. Those of one round come together, so a host may send a row of the grid as one call. */
     void deliver(Delivery delivery, Consumer<Verdicts> reply);
 

@@ -1,15 +1,19 @@
 package dev.switchyard.core.inbox;
 
 import dev.switchyard.core.block.RunPacker;
+import dev.switchyard.core.block.RunSorter;
 import dev.switchyard.core.control.cluster.InboxNews;
 import dev.switchyard.core.control.cluster.Inboxes;
 import dev.switchyard.core.partition.Linger;
 import dev.switchyard.core.timeline.Floors;
 import dev.switchyard.core.timeline.Hold;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
+import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.PieceTable;
+import dev.switchyard.protocol.Settings;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -36,6 +40,7 @@ public final class InboxLeader {
     /** An entry until it is applied. */
     private static final class Draft {
         final List<Waiting> waiting = new ArrayList<>();
+        Contents contents = Contents.NONE;
         int bytes;
         long appendedAtMs;
     }
@@ -51,12 +56,17 @@ public final class InboxLeader {
     /** The draft's events. */
     private final RunPacker events = new RunPacker();
 
+    private final RunSorter sorter = Contents.newSorter();
     private final Linger linger = new Linger();
     private final Pace pace = new Pace();
     private Draft draft = new Draft();
     private long mark;
     private long unappliedBytes;
     private long timeS;
+
+    /** As of the last poll. Events that turn out to have other homes are sorted again. */
+    private Routing routing = Routing.EMPTY;
+
     private boolean stopping;
     private boolean resigned;
     private long askedAtMs;
@@ -66,6 +76,7 @@ public final class InboxLeader {
         this.applied = applied;
         this.courier = courier;
         this.host = host;
+        courier.takeTurn(inbox);
         mark = nonce;
         askedAtMs = nowMs;
     }
@@ -136,6 +147,7 @@ public final class InboxLeader {
             return Long.MAX_VALUE;
         }
         expire(nowMs);
+        routing = timeline.routing();
         Inboxes.Seat seat = inboxes.seats().get(inbox);
         long nextS = Math.max(timeS, applied.timeS());
         // Until its registration the logs were not held, and may have taken a split ahead of the tick that follows it.
@@ -184,18 +196,22 @@ public final class InboxLeader {
         full.appendedAtMs = nowMs;
         long sent = ++mark;
         inFlight.put(sent, full);
-        List<Bytes> runs = List.of();
         if (!events.isEmpty()) {
-            runs = List.of(events.take());
+            Settings settings = host.settings();
+            Partitioner homes = routing.epochs().isEmpty()
+                    ? settings.partitioner()
+                    : routing.newest().partitioner(settings);
+            full.contents = Contents.take(events, homes, sorter, host.leastEventsForAHome());
             linger.appended(nowMs);
         }
-        host.append(new InboxEntry(timeS, stopping, sent, runs).encode(), () -> answer(sent, null));
+        host.append(new InboxEntry(timeS, stopping, sent, full.contents.runs()).encode(), () -> answer(sent, null));
     }
 
     /** @param stored null if the entry is void or has no events */
     void applied(InboxEntry entry, InboxState.@Nullable Stored stored) {
         if (stored != null) {
-            courier.add(stored, entry.runs());
+            Draft own = inFlight.get(entry.mark());
+            courier.add(stored, own != null ? own.contents : Contents.of(entry.runs()));
         }
         answer(entry.mark(), stored);
     }

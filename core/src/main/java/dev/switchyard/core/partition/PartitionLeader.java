@@ -49,8 +49,8 @@ public final class PartitionLeader {
     /** With those that only a held bucket has yet to pass. Every bookmark lists them. */
     private static final int MAX_KEPT_BACKFILLS = 16 * 1024;
 
-    /** No sender waits for what inboxes deliver, and their rounds come together, so one entry takes a whole round. */
-    private static final long DELIVERIES_GATHER_MS = 60;
+    /** No sender waits for what inboxes deliver, so few entries take it. */
+    private static final long DELIVERIES_GATHER_MS = 100;
 
     private static final long ANSWER_WITHIN_MS = 3_000;
     private static final long START_OVER_AFTER_MS = 30_000;

@@ -17,7 +17,9 @@ import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -81,6 +83,22 @@ class RunSorterTest {
     }
 
     @Test
+    void entriesThatWereSortedFirstAreJoinedForEachHome() {
+        Map<Integer, List<Bytes>> sorted = new TreeMap<>();
+        for (int entry = 0; entry < 12; entry++) {
+            keepMixed();
+            packer.takeSorted(sorter, PLAIN)
+                    .forEach((log, runs) -> sorted.computeIfAbsent(log, first -> new ArrayList<>())
+                            .addAll(runs));
+        }
+
+        sorted.replaceAll((log, runs) -> PackedRun.join(runs, MOST_BYTES));
+
+        assertThat(sorted.values()).allMatch(runs -> runs.size() < 12).anyMatch(runs -> runs.size() > 1);
+        assertSorted(sorted, PLAIN);
+    }
+
+    @Test
     void theEventsOfSomeHomesMakeAnEntryAgain() {
         Bytes entry = mixedEntry();
 
@@ -97,6 +115,8 @@ class RunSorterTest {
                         row -> logOf(row, homes), Collectors.mapping(RunSorterTest::text, Collectors.toList())));
         assertThat(sorted.keySet()).isNotEmpty().isEqualTo(expected.keySet());
         sorted.forEach((log, runs) -> {
+            assertThat(runs.stream().mapToInt(PackedRun::count).sum())
+                    .isEqualTo(Objects.requireNonNull(expected.get(log)).size());
             assertThat(runs).allMatch(run -> Math.max(run.length(), PackedRun.weight(run)) <= MOST_BYTES);
             assertThat(runs.stream()
                             .flatMap(run -> each(PackedRun.rows(run)).stream())
@@ -105,8 +125,13 @@ class RunSorterTest {
         });
     }
 
-    /** Of requests from two gateways' tables, with their endings or without, and from a client. */
     private Bytes mixedEntry() {
+        keepMixed();
+        return packer.take();
+    }
+
+    /** Requests from two gateways' tables, with their endings or without, and from a client. */
+    private void keepMixed() {
         for (int request = 0; request < 12; request++) {
             int count = 1 + random.nextInt(random.nextBoolean() ? 5 : 400);
             PieceTable table = gateways.get(random.nextInt(2));
@@ -118,7 +143,6 @@ class RunSorterTest {
                 default -> keep(rows, table, dropped);
             }
         }
-        return packer.take();
     }
 
     private void keep(Bytes rows, @Nullable PieceTable table, double dropped) {

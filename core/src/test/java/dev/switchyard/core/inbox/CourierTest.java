@@ -6,8 +6,11 @@ import static dev.switchyard.core.inbox.InboxRig.tenantOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.timeline.Floors;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.EventFormat;
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -21,14 +24,37 @@ class CourierTest {
     private final InboxRig rig = new InboxRig();
 
     @Test
-    void roundsFollowTheTickWheneverTheyBegan() {
-        for (int tickAfterMs : List.of(30, 190)) {
-            rig.round(InboxRig::accepting);
-            rig.nowMs += tickAfterMs;
-            rig.tick(1);
+    void aLargeEntryIsDeliveredAsItWasStored() {
+        Bytes entry = storeMany();
 
-            assertThat(rig.poll()).isEqualTo(rig.nowMs + 100);
-        }
+        List<Delivery> sent = rig.round(InboxRig::accepting);
+
+        assertThat(sent).map(Delivery::home).containsExactly(0, 1);
+        assertThat(sent.stream().map(delivery -> delivery.events().copy()))
+                .containsExactlyElementsOf(InboxEntry.decode(entry).runs().stream()
+                        .map(Bytes::copy)
+                        .toList());
+    }
+
+    @Test
+    void aLargeEntryIsSortedAgainIfItsLogsSplitBeforeItsFirstRound() {
+        storeMany();
+        rig.timeline = rig.timeline.withSplit(SETTINGS);
+        rig.tick(2);
+
+        assertThat(rig.round(InboxRig::accepting)).map(Delivery::home).containsExactly(0, 3);
+    }
+
+    /** One entry, which has just enough events to be sorted first. */
+    private Bytes storeMany() {
+        long[] times = new long[rig.leastEventsForAHome()];
+        Arrays.fill(times, EventFormat.nanos(NOW_S, 0));
+        rig.draft(tenantOf(0), times);
+        rig.draft(tenantOf(3), times);
+        rig.poll();
+        Bytes entry = rig.uncommitted.element();
+        rig.commit();
+        return entry;
     }
 
     @Test

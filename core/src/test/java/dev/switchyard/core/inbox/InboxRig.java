@@ -80,13 +80,17 @@ final class InboxRig implements InboxHost {
     }
 
     void offer(String tenant, long... timesNanos) {
+        draft(tenant, timesNanos);
+        poll();
+    }
+
+    void draft(String tenant, long... timesNanos) {
         leader.store(
                 RandomEvents.encode(Arrays.stream(timesNanos)
                         .mapToObj(time -> new RandomEvents.Sample(tenant, "m", "s", "e" + ids++, time, null, ""))
                         .toList()),
                 nowMs,
                 receipts::add);
-        poll();
     }
 
     /** Returns whether an event of the present was stored. */
@@ -96,9 +100,8 @@ final class InboxRig implements InboxHost {
         return receipts.get(receipts.size() - 1).stored().get(0);
     }
 
-    /** Returns when it wants the next. */
-    long poll() {
-        return leader.poll(timeline, new Hold(1, floors), Inboxes.NONE.with(seat), nowMs);
+    void poll() {
+        leader.poll(timeline, new Hold(1, floors), Inboxes.NONE.with(seat), nowMs);
     }
 
     void commit() {

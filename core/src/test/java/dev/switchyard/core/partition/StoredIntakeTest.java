@@ -51,15 +51,15 @@ class StoredIntakeTest {
     }
 
     @Test
-    void aRoundOfDeliveriesSharesOneEntryUnlessOneIsDue() {
+    void deliveriesShareOneEntryUnlessOneIsDue() {
         List<Verdicts> replies = new ArrayList<>();
         for (; nowMs < 60; nowMs += 10) {
             leader.submit(dated(run(1, 0, NOW_S), NOW_S + 2), Intake.STORED, NOW_S * 1000, nowMs, replies::add);
-            assertThat(leader.poll(timeline, Cadence.of(0), nowMs)).isEqualTo(60);
+            assertThat(leader.poll(timeline, Cadence.of(0), nowMs)).isEqualTo(100);
         }
         assertThat(unapplied).isEmpty();
 
-        nowMs = 60;
+        nowMs = 100;
         settle();
         assertThat(replies).hasSize(6);
 
@@ -118,7 +118,7 @@ class StoredIntakeTest {
     private Verdicts deliver(Bytes run, Intake intake, long loggedByS) {
         List<Verdicts> replies = new ArrayList<>();
         leader.submit(dated(run, loggedByS), intake, NOW_S * 1000, nowMs, replies::add);
-        nowMs += 60;
+        nowMs += 100;
         settle();
         return replies.get(0);
     }
