@@ -104,7 +104,7 @@ final class ReplyWriter {
 
     /** Nearly every reply is one of these. */
     private boolean isPlain() {
-        return (status() == 200 || status() == 202)
+        return (status() == 200 || status() == 202 || status() == 422)
                 && !isHead()
                 && request.protocolVersion().equals(HttpVersion.HTTP_1_1)
                 && response.contentType().equals(Response.JSON)
@@ -118,7 +118,8 @@ final class ReplyWriter {
         onProgress.run();
         Bytes body = response.body();
         StringBuilder lines = new StringBuilder(256)
-                .append(status() == 200 ? "HTTP/1.1 200 OK" : "HTTP/1.1 202 Accepted")
+                .append("HTTP/1.1 ")
+.append(HttpResponseStatus.valueOf(status()))
                 .append(request.method().equals(HttpMethod.POST) ? PLAIN_LINES : PLAIN_READ_LINES)
                 .append(body.length());
         response.headers()

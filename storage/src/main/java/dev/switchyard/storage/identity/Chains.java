@@ -174,9 +174,14 @@ final class Chains implements AutoCloseable {
     }
 
     boolean contains(long high, int low) {
+        return containsFrom(first, high, low);
+    }
+
+    /** It looks no further back than that link. Each that it follows is a cache miss. */
+    boolean containsFrom(long oldestLink, long high, int low) {
         long link = end;
         long distance = Integer.toUnsignedLong((int) link - UNSAFE.getInt(screen.headAddress(high)));
-        while (distance != 0 && (link -= distance) >= first) {
+        while (distance != 0 && (link -= distance) >= oldestLink) {
             long word = Integer.toUnsignedLong(UNSAFE.getInt(address(link)));
             if (((word ^ high) & TAG_MASK) == 0
                     && tail.holds(UNSAFE.getInt(address(link) + Integer.BYTES), high, low)) {

@@ -67,7 +67,7 @@ final class Screening {
             if (!found[i]) {
                 claim(identities, from, i, wanted, found, index);
                 from = i;
-                found[i] = index.contains(identities.high(i), (int) identities.low(i));
+                found[i] = index.containsFrom(firstLink, identities.high(i), (int) identities.low(i));
                 if (wanted[i] && !found[i]) {
                     index.link(identities.high(i), tail.end());
                 }

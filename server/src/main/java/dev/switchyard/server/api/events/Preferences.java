@@ -25,8 +25,11 @@ final class Preferences {
     }
 
     private static boolean respondAsync(HttpHeaders headers) {
-        return headers.contains("prefer")
-                && headers.getAll("prefer").stream()
+        String first = headers.get("prefer");
+        if (first == null || first.equals(RESPOND_ASYNC)) {
+            return first != null;
+        }
+        return headers.getAll("prefer").stream()
                         .flatMap(line -> Arrays.stream(line.split(",", -1)))
                         .anyMatch(preference ->
                                 preference.split(";", -1)[0].strip().equalsIgnoreCase(RESPOND_ASYNC));
