@@ -119,7 +119,7 @@ final class ReplyWriter {
         Bytes body = response.body();
         StringBuilder lines = new StringBuilder(256)
                 .append("HTTP/1.1 ")
-.append(HttpResponseStatus.valueOf(status()))
+                .append(HttpResponseStatus.valueOf(status()))
                 .append(request.method().equals(HttpMethod.POST) ? PLAIN_LINES : PLAIN_READ_LINES)
                 .append(body.length());
         response.headers()

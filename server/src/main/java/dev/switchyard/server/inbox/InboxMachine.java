@@ -13,7 +13,6 @@ import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicatedMachine;
-import dev.switchyard.server.partition.EntryBudget;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.ReplicaLog;
 import java.io.IOException;
@@ -204,7 +203,7 @@ final class InboxMachine implements ReplicatedMachine, InboxHost {
 
     @Override
     public long lingerMs() {
-        return EntryBudget.OF_THIS_NODE.inboxLingerMs();
+        return node.beat.lingerMs();
     }
 
     @Override

@@ -14,6 +14,8 @@ import dev.switchyard.raft.Replica;
 import dev.switchyard.raft.ReplicaHost;
 import dev.switchyard.raft.ReplicatedMachine;
 import dev.switchyard.server.metrics.NodeMetrics;
+import dev.switchyard.server.partition.EntryBudget;
+import dev.switchyard.server.runtime.CpuMeter;
 import dev.switchyard.server.runtime.DiskSpace;
 import dev.switchyard.server.runtime.Loop;
 import dev.switchyard.server.runtime.Pools;
@@ -57,6 +59,10 @@ public final class InboxService implements AutoCloseable {
 
     final Neighbours neighbours;
     final InboxChoice choice;
+
+    private final CpuMeter cores = new CpuMeter();
+    final InboxBeat beat =
+            new InboxBeat(EntryBudget.OF_THIS_NODE, () -> cores.get().urgent());
 
     private final String name;
     private final Path folder;
@@ -184,6 +190,7 @@ public final class InboxService implements AutoCloseable {
     }
 
     private void report() {
+        beat.look();
         diskShareBytes = Math.min(disk.totalBytes() / DISK_PART, disk.spareBytes() / SPARE_PART);
         machines.forEach((inbox, machine) -> {
             machine.shrink();

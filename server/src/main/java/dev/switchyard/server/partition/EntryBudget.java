@@ -39,9 +39,9 @@ public record EntryBudget(long entriesPerS, long leastLingerMs, long mostLingerM
         return cores < 4 ? 20L * cores : Math.min(400, 25L * cores);
     }
 
-    /** For a node's inbox. Where it has one, its logs need few entries. */
+    /** For a node's inbox. Stored acks are asked for to save cost and waits for the slowest, so it never keeps the quickest beat. */
     public long inboxLingerMs() {
-        return Math.max(leastLingerMs, Math.min(mostLingerMs, 1000 / entriesPerS));
+        return Math.min(mostLingerMs, Math.max(2 * leastLingerMs, 1000 / entriesPerS));
     }
 
     /** @param wallZeroMs see {@link TimelineFeed#wallZeroMs} */

@@ -30,8 +30,7 @@ final class Preferences {
             return first != null;
         }
         return headers.getAll("prefer").stream()
-                        .flatMap(line -> Arrays.stream(line.split(",", -1)))
-                        .anyMatch(preference ->
-                                preference.split(";", -1)[0].strip().equalsIgnoreCase(RESPOND_ASYNC));
+                .flatMap(line -> Arrays.stream(line.split(",", -1)))
+                .anyMatch(preference -> preference.split(";", -1)[0].strip().equalsIgnoreCase(RESPOND_ASYNC));
     }
 }
