@@ -142,6 +142,12 @@ public final class InboxReplica extends Replica<InboxReplica.Snapshot> {
             return 25;
         }
 
+        /** Its entries have few events, so every other inbox sorts them first however few they are. */
+        @Override
+        public int leastEventsForAHome() {
+            return inbox % 2 == 0 ? 0 : InboxHost.super.leastEventsForAHome();
+        }
+
         @Override
         public void deliver(Delivery delivery, Consumer<Verdicts> reply) {
             Runnable failed = () -> reply.accept(Verdicts.of(Verdicts.Outcome.IN_DOUBT));
