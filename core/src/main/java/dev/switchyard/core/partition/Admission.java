@@ -65,7 +65,7 @@ final class Admission {
     private int clusterVersion = ClusterVersion.NEWEST;
 
     /** For the runs that come unprepared. */
-    private PreparedRun own;
+    private OwnScans own;
 
     // The run being judged.
     private ScannedRun run;
@@ -99,9 +99,9 @@ final class Admission {
         held = new HeldTenants(settings);
         longNames = new LongNames(key);
         block = new BlockWriter(key, longNames);
-        own = new PreparedRun(key);
-        run = own.scanned;
-        fingerprints = own.fingerprints;
+        own = new OwnScans(key);
+        run = own.current().scanned;
+        fingerprints = own.current().fingerprints;
         backfill = new BackfillWriter(key);
         identities.dropClaims(); // The barrier has voided every batch that an earlier leader left unapplied.
     }
@@ -195,9 +195,9 @@ final class Admission {
     /** Returns the earlier keys under which it has fingerprinted the run too. */
     private List<KeySeeds> read(Bytes events, @Nullable PreparedRun prepared) {
         if (prepared == null) {
-            own.read(events);
+            own.current().read(events);
         }
-        PreparedRun read = Objects.requireNonNullElse(prepared, own);
+        PreparedRun read = Objects.requireNonNullElse(prepared, own.current());
         run = read.scanned;
         fingerprints = read.fingerprints;
         fingerprints.truncate(run.count()); // One that has waited for the disk has been here before.
@@ -256,6 +256,10 @@ final class Admission {
 
     private boolean isHeldBack(int event) {
         return run.isHeldBack(event) || (!archived && !due && held.holds(run, event));
+    }
+
+    OwnScans scans() {
+        return own;
     }
 
     /** What the last run waits for. */
@@ -415,9 +419,9 @@ final class Admission {
     void shrink() {
         block.shrink();
         refusals.shrink();
-        own = new PreparedRun(key);
-        run = own.scanned;
-        fingerprints = own.fingerprints;
+        own = new OwnScans(key);
+        run = own.current().scanned;
+        fingerprints = own.current().fingerprints;
 
         valid = new boolean[0];
         kept = new int[0];
@@ -453,6 +457,9 @@ final class Admission {
                 .toList();
         // A reader that starts from the checkpoint after this batch knows no names.
         boolean checkpoint = advance != null && settings.flushesBetween(advance.afterS(), advance.lastS());
+        if (checkpoint) {
+            own.writeOff();
+        }
         long latestS = latestNanos / EventFormat.NANOS_PER_SECOND + 1;
         if (advance != null) {
             parking.release(advance.lastS());

@@ -165,7 +165,12 @@ public final class PartitionLeader {
                 Verdicts verdicts =
                         admission.judge(events, prepared, timeS, realTimeMs, intake, ifLate(intake), finished, draft);
                 if (verdicts == null) {
-                    return new Deferred(admission.search(), run, prepared, intake, reply);
+                    PreparedRun scan =
+                            prepared != null ? prepared : admission.scans().lend();
+                    return new Deferred(admission.search(), run, scan, intake, reply);
+                }
+                if (prepared != null) {
+                    admission.scans().takeBack(prepared);
                 }
                 // That the log has split is, like a verdict, true only once the batches before it are valid.
                 if (intake == Intake.RESENDS_AT_TICK) {

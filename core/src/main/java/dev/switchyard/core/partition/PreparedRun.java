@@ -2,6 +2,7 @@ package dev.switchyard.core.partition;
 
 import dev.switchyard.core.block.Fingerprints;
 import dev.switchyard.core.block.IdentityKey;
+import dev.switchyard.core.block.PackedRun;
 import dev.switchyard.core.block.RowReader;
 import dev.switchyard.core.block.ScannedRun;
 import dev.switchyard.protocol.Bytes;
@@ -10,6 +11,8 @@ import dev.switchyard.protocol.Bytes;
 public final class PreparedRun {
     final ScannedRun scanned;
     final Fingerprints fingerprints = new Fingerprints();
+
+    private int heaviest;
 
     public PreparedRun(IdentityKey key) {
         scanned = new ScannedRun(key);
@@ -21,7 +24,13 @@ public final class PreparedRun {
      */
     public void read(Bytes run) {
         fingerprints.clear();
+        heaviest = Math.max(heaviest, PackedRun.weight(run));
         scanned.scan(run, fingerprints);
+    }
+
+    /** Of the runs that it has read so, for which its arrays have grown. */
+    int heaviest() {
+        return heaviest;
     }
 
     /** The same, with the reader of the caller's thread. */

@@ -170,6 +170,7 @@ class ResumedRunTest {
                     }
                 });
                 if (deferred != null) {
+                    assertThat(deferred.prepared()).as("a scan to resume with").isNotNull();
                     waiting.add(() -> assertThat(asked.resume(deferred, NOW_S * 1000, nowMs))
                             .isNull());
                 }
