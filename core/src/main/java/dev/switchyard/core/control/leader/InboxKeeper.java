@@ -10,7 +10,6 @@ import dev.switchyard.core.timeline.Floors;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.GroupId;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -120,9 +119,12 @@ final class InboxKeeper {
                 changes.add(new Change.RetireInbox(inbox));
             }
         });
-        wanting.stream()
-                .filter(state::mayPlaceInbox)
-                .forEach(node -> place(node, nowMs).ifPresent(changes::add));
+        wanting.removeIf(node -> !state.mayPlaceInbox(node));
+        if (!wanting.isEmpty()) {
+            var placement = new InboxPlacement(state.roster(), state.inboxes(), node -> canHold(node, nowMs));
+            wanting.forEach(
+                    owner -> placement.place(owner).ifPresent(nodes -> changes.add(placed(owner, nodes, nowMs))));
+        }
         wanting.clear();
         return changes;
     }
@@ -148,22 +150,11 @@ final class InboxKeeper {
                 .filter(group -> group.getValue().stream().allMatch(node -> canHold(node, nowMs)));
     }
 
-    /** On the nodes of another group, so that no new pair of failures can hold time. */
-    private Optional<Change> place(String owner, long nowMs) {
-        return state.roster().placement().entrySet().stream()
-                .filter(group -> group.getValue().contains(owner))
-                .filter(group -> group.getValue().stream().allMatch(node -> canHold(node, nowMs)))
-                .min(Comparator.comparing(group -> !group.getKey().isPartition()))
-                .map(group -> {
-                    Map<String, Long> processes = new TreeMap<>();
-                    group.getValue()
-                            .forEach(node -> processes.put(
-                                    node,
-                                    Objects.requireNonNull(census.up(node, nowMs))
-                                            .beat()
-                                            .process()));
-                    return new Change.PlaceInbox(owner, processes);
-                });
+    private Change placed(String owner, List<String> nodes, long nowMs) {
+        Map<String, Long> processes = new TreeMap<>();
+        nodes.forEach(node -> processes.put(
+                node, Objects.requireNonNull(census.up(node, nowMs)).beat().process()));
+        return new Change.PlaceInbox(owner, processes);
     }
 
     private boolean canHold(String node, long nowMs) {

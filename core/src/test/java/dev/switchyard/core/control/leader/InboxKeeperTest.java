@@ -172,6 +172,20 @@ class InboxKeeperTest {
                 .allMatch(node -> rig.state.inboxes().on(node).seats().size() <= 6);
     }
 
+    @Test
+    void noNodeFollowsFarMoreThanTheOthers() {
+        rig = new Rig(Rig.members(60, 3), 60);
+        rig.nodes.keySet().forEach(node -> rig.leader.hearOfInboxes(node, new InboxNews(true, List.of())));
+        rig.run(1);
+
+        assertThat(rig.state.inboxes().seats()).hasSize(60);
+        assertThat(rig.nodes.keySet())
+                .allSatisfy(
+                        node -> assertThat(rig.state.inboxes().on(node).seats().size()
+                                        + rig.state.roster().groupsOn(node).size())
+                                .isLessThanOrEqualTo(7));
+    }
+
     private void want(String node) {
         rig.leader.hearOfInboxes(node, new InboxNews(true, List.of()));
         rig.run(1);
