@@ -18,9 +18,9 @@ for senders in zip(*([json.loads(line) for line in (gzip.open if path.endswith("
     finals = [each["time_to_final"]["max_ms"] for each in figures if each.get("time_to_final")]
     if start < senders[0]["end"][11:19] <= end:
         rows.append({"end": senders[0]["end"][11:19], "rate": sum(each["events_per_s"] for each in figures),
-                     "median": statistics.median_low(ack["p50_ms"] for ack in acks),
-                     "p99": statistics.median_low(ack["p99_ms"] for ack in acks), "worst": max(ack["p99_ms"] for ack in acks),
-                     "final": statistics.median_low(finals) if finals else None, "phases": [span.get("phases") for span in senders]})
+                     "median": statistics.median_high(ack["p50_ms"] for ack in acks),
+                     "p99": statistics.median_high(ack["p99_ms"] for ack in acks), "worst": max(ack["p99_ms"] for ack in acks),
+                     "final": statistics.median_high(finals) if finals else None, "phases": [span.get("phases") for span in senders]})
 
 if not start:
     print("end         events/s  median    p99  final  worst")

@@ -165,16 +165,14 @@ public final class Ingest implements AutoCloseable {
 
     /** Starts taking what inboxes deliver to the logs here, and returns the way for this node's own inboxes. */
     public Deliveries.Line serveDeliveries(RpcRegistry peerPort, PartitionIngress homes) {
-        Carrier toLeader = new RpcCarrier(peers, IngestProtocol.DELIVER);
-        Relay passing = new Relay(relayHost, homes, toLeader);
-        peerPort.register(IngestProtocol.DELIVER, submissions.reusingArrays(homes));
-        peerPort.register(IngestProtocol.RELAY_DELIVERY, submissions.reusingArrays(passing));
         String self = relayHost.address();
+        Carrier toLeader = carrier(self, homes, new RpcCarrier(peers, IngestProtocol.DELIVER));
+        Relay passing = Relay.forDeliveries(relayHost, toLeader);
+        peerPort.register(IngestProtocol.DELIVER, submissions.reusingArrays(homes));
+        peerPort.register(IngestProtocol.RELAY_DELIVERY, submissions.reusingArrays(passing, Relay.DELIVERIES_HOLD_MS));
         return new Deliveries.Line(
                 route,
-                route.carrier(
-                        carrier(self, homes, toLeader),
-                        carrier(self, passing, new RpcCarrier(peers, IngestProtocol.RELAY_DELIVERY))));
+                route.carrier(toLeader, carrier(self, passing, new RpcCarrier(peers, IngestProtocol.RELAY_DELIVERY))));
     }
 
     /** See {@link EventRouter#giveUpSoonWhen}. */

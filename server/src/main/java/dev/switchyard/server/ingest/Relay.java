@@ -20,7 +20,9 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The middle step in the {@link Grid}. It gathers many senders' runs, and calls each of their leaders once a beat. It never
@@ -31,13 +33,27 @@ final class Relay implements PartitionIngress {
     /** One leader may hold this part of the room, so that one which has stopped cannot crowd out the rest. */
     private static final int ONE_LEADER_IN = 4;
 
+    /**
+     * No sender waits for what inboxes deliver, so a leader gets all of a round in one call from each relay, and writes one entry.
+     * The beat keeps clear of the tick, when windows close.
+     */
+    private static final long DELIVERIES_BEAT_MS = 200;
+
+    private static final long DELIVERIES_AFTER_TICK_MS = 150;
+
+    /** A beat, a leader's gathering and its commit. An earlier answer would only make the inbox ask again. */
+    static final long DELIVERIES_HOLD_MS = 500;
+
     private static final long NEVER = Long.MAX_VALUE;
 
     /** What all relays of a node share. */
     record Host(String address, Leaders leaders, Supplier<Grid> grid, long maxBytes, ScheduledExecutorService loop) {}
 
     private final Host host;
-    private final PartitionIngress here;
+    /** Null if runs for this node's own logs wait for the beat too. */
+    private final @Nullable PartitionIngress here;
+
+    private final LongUnaryOperator nextBeatMs;
     private final Carrier elsewhere;
     private final Map<String, Long> bytesByLeader = new HashMap<>();
     /** Only the loop touches it. */
@@ -66,7 +82,21 @@ final class Relay implements PartitionIngress {
     }
 
     Relay(Host host, PartitionIngress here, Carrier elsewhere) {
+        this(host, here, elsewhere, wallMs -> host.grid.get().nextRelayBeatMs(wallMs));
+    }
+
+    /** @param toLeaders must reach this node too */
+    static Relay forDeliveries(Host host, Carrier toLeaders) {
+        return new Relay(
+                host,
+                null,
+                toLeaders,
+                wallMs -> wallMs + Math.floorMod(DELIVERIES_AFTER_TICK_MS - wallMs - 1, DELIVERIES_BEAT_MS) + 1);
+    }
+
+    private Relay(Host host, @Nullable PartitionIngress here, Carrier elsewhere, LongUnaryOperator nextBeatMs) {
         this.host = host;
+        this.nextBeatMs = nextBeatMs;
         this.here = here;
         this.elsewhere = elsewhere;
     }
@@ -77,7 +107,7 @@ final class Relay implements PartitionIngress {
         if (leader == null) {
             return CompletableFuture.completedFuture(Verdicts.of(Outcome.NOT_LEADER));
         }
-        return leader.equals(host.address)
+        return here != null && leader.equals(host.address)
                 ? here.submit(partition, events)
                 : gather(new Passage(new Run(partition, events), leader));
     }
@@ -109,7 +139,7 @@ final class Relay implements PartitionIngress {
         beating = true;
         // A timer may fire a little early by the wall clock.
         long wallMs = System.currentTimeMillis();
-        long waitMs = host.grid.get().nextRelayBeatMs(wallMs + 1) - wallMs;
+        long waitMs = nextBeatMs.applyAsLong(wallMs + 1) - wallMs;
         host.loop.schedule(TaskLoop.guarded(this::onBeat), waitMs, TimeUnit.MILLISECONDS);
     }
 

@@ -56,6 +56,11 @@ final class Submissions {
 
     /** As {@link #submit}, and it takes back the array of a request whose runs were all judged. */
     RpcHandler reusingArrays(PartitionIngress ingress) {
+        return reusingArrays(ingress, HOLD_MS);
+    }
+
+    /** @param holdMs in place of the usual time that finished runs wait for the others */
+    RpcHandler reusingArrays(PartitionIngress ingress, long holdMs) {
         return new RpcHandler() {
             @Override
             public byte[] arrayFor(int bytes) {
@@ -65,7 +70,7 @@ final class Submissions {
             @Override
             public CompletableFuture<Bytes> handle(Bytes request) {
                 List<CompletableFuture<Verdicts>> runs = judge(ingress, Run.decode(request));
-                return answer(runs).whenComplete((reply, failure) -> {
+                return answer(runs, holdMs).whenComplete((reply, failure) -> {
                     if (failure == null && runs.stream().allMatch(Submissions::isJudged)) {
                         arrays.give(request.array());
                     }
@@ -79,7 +84,7 @@ final class Submissions {
     }
 
     CompletableFuture<Bytes> submit(PartitionIngress ingress, Bytes request) {
-        return answer(judge(ingress, Run.decode(request)));
+        return answer(judge(ingress, Run.decode(request)), HOLD_MS);
     }
 
     CompletableFuture<Bytes> collect(Bytes request) {
@@ -88,7 +93,7 @@ final class Submissions {
         if (runs == null) {
             throw new RpcException(RpcException.Kind.FAILED, "the ticket has expired");
         }
-        return answer(runs);
+        return answer(runs, HOLD_MS);
     }
 
     List<CompletableFuture<Verdicts>> judge(PartitionIngress ingress, List<Run> runs) {
@@ -99,10 +104,10 @@ final class Submissions {
                 .toList();
     }
 
-    private CompletableFuture<Bytes> answer(List<CompletableFuture<Verdicts>> runs) {
+    private CompletableFuture<Bytes> answer(List<CompletableFuture<Verdicts>> runs, long holdMs) {
         CompletableFuture<?>[] each = runs.toArray(CompletableFuture<?>[]::new);
-        long heldUntilMs = Loops.nowMs() + HOLD_MS;
-        return atMost(HOLD_MS + EMPTY_HOLD_MS, CompletableFuture.anyOf(each))
+        long heldUntilMs = Loops.nowMs() + holdMs;
+        return atMost(holdMs + EMPTY_HOLD_MS, CompletableFuture.anyOf(each))
                 .thenCompose(first -> atMost(heldUntilMs - Loops.nowMs(), CompletableFuture.allOf(each)))
                 .thenApply(unused -> whatIsReady(runs).encode());
     }

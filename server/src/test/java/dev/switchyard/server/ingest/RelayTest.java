@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Verdicts.Outcome;
+import dev.switchyard.routing.Carrier;
 import dev.switchyard.routing.Grid;
 import dev.switchyard.routing.Run;
 import dev.switchyard.transport.Loops;
@@ -31,16 +32,16 @@ class RelayTest {
     private final ScheduledExecutorService loop = Loops.start("relay");
     private final Map<Integer, String> leaders = new ConcurrentHashMap<>(Map.of(0, "a:1", 1, "b:1", 2, "self:1"));
     private final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
-    private final Relay relay = new Relay(
-            new Relay.Host("self:1", log -> leaders.get(log.value()), () -> new Grid(4), 4_000, loop),
-            (log, events) -> CompletableFuture.completedFuture(JUDGED_HERE),
-            (address, runs) -> {
-                var answers = runs.stream()
-                        .map(run -> new CompletableFuture<Verdicts>())
-                        .toList();
-                calls.add(new Call(address, runs, answers));
-                return answers;
-            });
+    private final Relay.Host host =
+            new Relay.Host("self:1", log -> leaders.get(log.value()), () -> new Grid(4), 4_000, loop);
+    private final Carrier carrier = (address, runs) -> {
+        var answers =
+                runs.stream().map(run -> new CompletableFuture<Verdicts>()).toList();
+        calls.add(new Call(address, runs, answers));
+        return answers;
+    };
+    private final Relay relay =
+            new Relay(host, (log, events) -> CompletableFuture.completedFuture(JUDGED_HERE), carrier);
 
     @AfterEach
     void stop() {
@@ -67,6 +68,19 @@ class RelayTest {
     @Test
     void aRunForItsOwnLogWaitsForNoBeat() {
         assertThat(relay.submit(2, RUN)).isCompletedWithValue(JUDGED_HERE);
+    }
+
+    @Test
+    void deliveriesForItsOwnLogComeTogetherLikeTheOthers() throws Exception {
+        Relay deliveries = Relay.forDeliveries(host, carrier);
+        var answers = loop.submit(() -> List.of(deliveries.submit(2, RUN), deliveries.submit(2, RUN)))
+                .get();
+
+        Call call = calls.take();
+        call.answers.forEach(answer -> answer.complete(JUDGED_HERE));
+
+        assertThat(call.address).isEqualTo("self:1");
+        assertThat(answers).map(CompletableFuture::join).containsExactly(JUDGED_HERE, JUDGED_HERE);
     }
 
     @Test
