@@ -4,7 +4,7 @@
 Each kind of state needs [its own re-enactment](restore-decides-nothing.md), and restores, backups and moves bred 61 of 325 bugs. None of it ran in the simulator.
 
 **The design.** The archive gets each group's snapshot files, and its entries after them. A new cluster loads those and starts as after a power cut.
-That is exact for every kind of state at once, if the groups fit together. A **cut** is one index for each group at which they do. The code is `core/restore`, which so far only the simulator runs.
+That is exact for every kind of state at once, if the groups fit together. A **cut** is one index for each group at which they do. The code is `core/restore`, and what nodes do is in `server/archive` and `server/restore`.
 
 ## Which groups fit
 
@@ -66,6 +66,29 @@ A reader may have seen more of the lost cluster than its archive has. One entry 
 
 One case is left. If a second heir takes a *later* cut than the first did, a window that is sealed in that cut keeps its low version. A sealed reply must not change, so that is right for the lost cluster's readers and wrong for the first heir's.
 
+## On nodes
+
+Each group's leader uploads its own group, when the leader of the first log asks. Raft's own entries become empty ones, so all keep their indexes.
+A restore writes every entry in the first term, with the new replicas as founders. So no term or configuration needs rewriting, and the archive has nothing of Ratis's in it.
+
+The new nodes run as an empty cluster while they download. Then each swaps its data, and starts again within its process.
+
+| Question | Options | Chosen, and why |
+| --- | --- | --- |
+| Who decides that all swap? | The empty cluster's control; the command; the first member | The first member, on its disk. Control is among what is replaced, and the command may be interrupted. A restore needs every node anyway. |
+| Nodes start again one by one. What keeps an empty replica from voting in a restored group? | A barrier at which all have stopped; another secret | Another secret, made from the charter's. A barrier needs a third mode of running. |
+| The restored cluster needs the lost one's key and settings, but nodes are given the new charter's file | The operator hands out another file; a node asks its peers | It asks, at the port for clients, when it is out of touch. Otherwise a node with a new disk could not rejoin by itself, months later. |
+
+One archive with 7.9M identities, as both writers left it, was restored both ways in turn. Three nodes and the command shared three cores of a machine whose load was between 80 and 165, with a folder as the store.
+
+| | Run 1 | Run 2 | Run 3 |
+| --- | --- | --- | --- |
+| Living through it again | 29.5 s | 35.1 s | 33.6 s |
+| Loading state | 11.7 s | 12.4 s | 15.4 s |
+
+These include the command's start. Totals were not checked after these runs, and they say little of large sizes: a restore of an idle cluster also takes seconds.
+The state took 429 MB before any expiry, or 54 bytes an event, beside 326 MB of segments.
+
 ## How it is checked
 
 `simulator/simulate --lose-cluster` runs the usual faults and commands, with a store that is slow, fails, loses replies and carries requests out late. It loses the cluster one to three times, and in a fifth of the seeds also moves it by a backup.
@@ -99,6 +122,7 @@ Of the last 100 s, 93 were spent in the model's workers, and with more time ever
 
 ## What was wrong at first
 
+- A node offered the same uploaded snapshot until a cut took it. If the log was trimmed past it meanwhile, none ever could. Now each is offered once, and the next reuses its files.
 - A cut could be made while the ledger had half of a backup's file, since such a restore opens the cluster to events first, and only control was asked. The restored cluster then knew no owners. Now any group can object.
 - The model's senders began to resend as soon as the new nodes started. A log that is still in the past, on a node with a slow clock, refused one as `too_early`. So `restore` must not end before every log has a tick of the present.
 - The first cutter in the simulator dawdled in every try, and half of the seeds never got a cut. That is how the cost above was found.

@@ -21,6 +21,7 @@ import dev.switchyard.server.api.reads.ReadServices;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.archive.ArchiveReplays;
 import dev.switchyard.server.archive.Archivers;
+import dev.switchyard.server.archive.GroupCalls;
 import dev.switchyard.server.archive.HistoryCopy;
 import dev.switchyard.server.archive.NodeArchive;
 import dev.switchyard.server.archive.RestoreRoutes;
@@ -68,6 +69,9 @@ import dev.switchyard.server.partition.LateEventsHost;
 import dev.switchyard.server.partition.Partitions;
 import dev.switchyard.server.partition.StoredLogs;
 import dev.switchyard.server.partition.WarmUp;
+import dev.switchyard.server.restore.NodeRestores;
+import dev.switchyard.server.restore.PlanNews;
+import dev.switchyard.server.restore.RestoreFolder;
 import dev.switchyard.server.runtime.BootFolder;
 import dev.switchyard.server.runtime.Descriptors;
 import dev.switchyard.server.runtime.DiskSpace;
@@ -100,17 +104,19 @@ import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.time.Clock;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,24 +127,80 @@ public final class Node implements AutoCloseable {
     private static final int MOST_CLOSED_S = 15;
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
-    private final Deque<AutoCloseable> parts = new ArrayDeque<>();
+    private final Deque<AutoCloseable> parts = new ConcurrentLinkedDeque<>();
 
-    private Node() {}
+    private final RestoreFolder restoreFolder;
+
+    /** The thread that is wiring the parts, which may wait for ever for a cluster that a restore has replaced. */
+    private @Nullable Thread wiring;
+
+    private boolean restarts;
+    private boolean closed;
+
+    private Node(NodeConfig founded) {
+        restoreFolder = new RestoreFolder(founded);
+    }
 
     /** Returns once the node listens on all its ports. With an empty folder, that waits for another node to answer. */
     public static Node start(NodeConfig config) throws IOException {
-        Node node = new Node();
-        try {
-            node.wire(config);
-            return node;
-        } catch (IOException | RuntimeException e) {
-            node.close();
-            throw e;
+        Node node = new Node(config);
+        node.open(config.data());
+        return node;
+    }
+
+    private void open(Path data) throws IOException {
+        while (beginWiring()) {
+            try {
+                lock(data);
+                wire(restoreFolder.open());
+                if (!endWiring()) {
+                    return;
+                }
+            } catch (IOException | RuntimeException e) {
+                if (!endWiring()) {
+                    close();
+                    throw e;
+                }
+            }
+            closeParts();
         }
     }
 
+    private synchronized boolean beginWiring() {
+        wiring = Thread.currentThread();
+        restarts = false;
+        return !closed;
+    }
+
+    /** Returns whether a restart was asked for meanwhile. */
+    private synchronized boolean endWiring() {
+        wiring = null;
+        Thread.interrupted();
+        return restarts;
+    }
+
+    /** For a restore, which replaces the node's data and its charter. */
+    private synchronized void restart(Path data) {
+        restarts = true;
+        if (wiring != null) {
+            wiring.interrupt();
+            return;
+        }
+        new Thread(
+                        () -> {
+                            try {
+                                closeParts();
+                                open(data);
+                            } catch (IOException | RuntimeException e) {
+                                LOG.error("Stopping, since the node cannot start with its restored data", e);
+                                Runtime.getRuntime().halt(70);
+                            }
+                        },
+                        "restart")
+                .start();
+    }
+
     private void wire(NodeConfig config) throws IOException {
-        lock(config.data());
         NativeLibraries.load(config.data(), config.tlsFolder() != null);
         Settings settings = config.charter().settings();
         Clock wall = Clock.offset(Clock.systemUTC(), config.clockOffset());
@@ -227,7 +289,7 @@ public final class Node implements AutoCloseable {
         LedgerService ledgerService = new LedgerService(
                 config.data(), config.charter(), readers, ledger, keep(new LedgerMemory(budget)), peerPort);
         Audits audits = new Audits(settings, control, ledger, caller, readers.prompt());
-        NodeArchive archive = keep(new NodeArchive(config.charter(), control));
+        NodeArchive archive = keep(new NodeArchive(config.charter(), control, restoreFolder.lostArchives()));
         audits.serve(
                 peerPort,
                 partitions,
@@ -268,6 +330,21 @@ public final class Node implements AutoCloseable {
 
         StoredLogs storedLogs = new StoredLogs(partitions, host::replicas);
         keep(new LogSearch(settings, storedLogs, keep(new ArchiveSearch(settings, archive)), peerPort));
+        GroupCalls groups = keep(new GroupCalls(
+                config,
+                archive,
+                caller,
+                rpc,
+                control::peerAddress,
+                peerPort,
+                host::replicas,
+                group -> group.isPartition()
+                        ? storedLogs.reading(group.value())
+                        : group.equals(GroupId.CONTROL) ? control.reading() : ledgerService.reading(group)));
+        NodeRestores restores = keep(
+                new NodeRestores(restoreFolder, control, rpc, peerPort, memory::limit, () -> restart(config.data())));
+        PlanNews plans = new PlanNews(restoreFolder, restores);
+        watcher.every(PlanNews.ASK_EVERY_MS, () -> plans.askIfLeftBehind(control, toPeers));
         RestoreRoutes restore = new RestoreRoutes(config.charter(), control, partitions, storedLogs, caller);
         NodeMetrics metrics = new NodeMetrics();
         metrics.watch(budget);
@@ -317,11 +394,15 @@ public final class Node implements AutoCloseable {
                 metrics.counting(restore.gated(late::backfill)),
                 metrics.counting(restore.gated(late::billLate))));
         RpcServer clientPort = keep(new RpcServer(
-                clientNetwork.loops(), ingest::admits, Ingest.MAX_REQUEST_BYTES, tls == null ? null : tls.server()));
+                clientNetwork.loops(),
+                token -> plans.admits(token) || ingest.admits(token),
+                Ingest.MAX_REQUEST_BYTES,
+                tls == null ? null : tls.server()));
         clientPort.requireVersion(control::knownVersion);
         ingest.serve(clientReach.counting(clientPort), peerPort);
         new ClientStores(inboxes, control, metrics).serve(clientReach.counting(clientPort), turnstile, senders.first());
         toHomes.complete(ingest.serveDeliveries(peerPort, metrics.counting(partitions::deliver)));
+        plans.serve(clientPort);
         ingest.giveUpSoonWhen(host::isCutOff);
         watcher.every(250, new DeclaredDoubt(config, control, ledger, wall)::recordSoon);
         host.onLeaderChange(ingest::leaderChanged);
@@ -330,7 +411,7 @@ public final class Node implements AutoCloseable {
         peerPort.listen(config.bindHost(), port + 2);
         host.start();
         // Until it knows the tokens, it would turn good clients away for good.
-        control.start(host).join();
+        await(control.start(host));
         control.foundNewLogs(partitions::seed);
         workers.start(control, () -> !Heartbeat.onlyCatchesUp(config.self().name(), statuses.get()), sender::refresh);
         keep(new FinalityProbe(ledger, settings, metrics, wall));
@@ -382,13 +463,15 @@ public final class Node implements AutoCloseable {
         BackupRoutes backups = new BackupRoutes(config.charter(), control, ledger);
         routes.addAll(backups.routes(reads));
         routes.addAll(restore.serve(peerPort));
+        routes.addAll(restores.routes(groups::read));
         control.onChange(keep(new Archivers(
                 config.charter(),
                 control,
                 archive,
                 storedLogs,
                 new HistoryCopy.Cluster(control, backups, reads),
-                control.archiveProgress()))::look);
+                control.archiveProgress(),
+                groups))::look);
         routes.addAll(new AdjustedRowsRoute(ledger, settings).routes(reads));
         routes.replaceAll(new TrailedRoutes(control::note, Loop::nowMs)::around);
         HttpApi api = keep(new HttpApi(senders, tls == null ? null : tls.server(), services, routes));
@@ -398,9 +481,19 @@ public final class Node implements AutoCloseable {
             api.warmUp().start(rpc, control, config.self(), settings);
         }
         api.listen(config.bindHost(), port, connections);
+        // Its tasks use parts that close before it, and one that fails stops the process, which a restore must outlive.
+        parts.push(watcher);
         // Last, so that it comes first: meanwhile the node still answers what it has begun.
         parts.push(host::handOverLeaders);
         parts.push(control::handOverLeaders);
+    }
+
+    private static void await(CompletableFuture<?> step) throws IOException {
+        try {
+            step.get();
+        } catch (InterruptedException | ExecutionException e) {
+            throw new IOException("the node did not start: " + e, e);
+        }
     }
 
     private void lock(Path data) throws IOException {
@@ -458,10 +551,17 @@ public final class Node implements AutoCloseable {
     }
 
     @Override
-    public synchronized void close() {
-        while (!parts.isEmpty()) {
+    public void close() {
+        synchronized (this) {
+            closed = true;
+        }
+        closeParts();
+    }
+
+    private void closeParts() {
+        for (AutoCloseable part = parts.poll(); part != null; part = parts.poll()) {
             try {
-                parts.pop().close();
+                part.close();
             } catch (Exception e) {
                 LOG.warn("A part of the node did not close cleanly", e);
             }

@@ -26,6 +26,11 @@ public record NodeConfig(
         boolean found,
         @Nullable Path tlsFolder,
         Duration clockOffset) {
+    /** As a node of a restored cluster runs. */
+    public NodeConfig with(Charter restored) {
+        return new NodeConfig(restored, self, bindHost, seeds, data, found, tlsFolder, clockOffset);
+    }
+
     /** The empty file by which an operator lets the founders found, once. It lies with the data, so that a wiped disk lacks it. */
     public static Path foundingOrderIn(Path data) {
         return data.resolve("found");

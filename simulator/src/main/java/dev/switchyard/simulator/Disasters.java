@@ -70,6 +70,8 @@ final class Disasters {
         Faults faults = current.startTrouble();
         world.runFor(world.between(3_000, 15_000));
         current = world.chance(0.5) ? current.moveAsPlanned(faults) : current.moveAfterLoss(faults);
+        // The backup's windows may expire before the next loss, and still be in the cut that is restored.
+        current.referee.readers().follow(current.referee.ledger().reads());
     }
 
     private void loseAndRestore() {

@@ -2,18 +2,21 @@ package dev.switchyard.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every reader gets the same answers before a cluster is lost and after it is restored from its archive, twice in a row. */
 class ArchiveRestoreTest extends ArchivedCluster {
-    @Test
-    void restatementsAndBackfillsInAnOpenWindowStayAsTheyWere() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {ClusterVersion.SECOND, ClusterVersion.THIRD})
+    void restatementsAndBackfillsInAnOpenWindowStayAsTheyWere(int version) throws IOException {
+        clusterVersion = version;
         found(OPEN_S, 1);
         cluster.done("patch", "v1", "--set", "scale=1000", "--recompute");
         Window small = sendAndAwaitSealed();

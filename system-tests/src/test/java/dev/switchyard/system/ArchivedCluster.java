@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.client.api.Adjustments;
 import dev.switchyard.core.archive.LogArchiver;
+import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.control.leader.Status;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
@@ -45,6 +47,9 @@ abstract class ArchivedCluster {
     TestCluster cluster;
     int latenessS = 3;
     String remember = "1h";
+    /** Of the first cluster. Before the third, its archive has no state. */
+    int clusterVersion = ClusterVersion.NEWEST;
+
     private int restores;
     long beganS;
 
@@ -65,7 +70,8 @@ abstract class ArchivedCluster {
     }
 
     void foundWithoutArchive(long largeS, int shards) throws IOException {
-        cluster = TestCluster.of(3, new Settings(List.of(SMALL_S, largeS), latenessS, 1, 1, 4, 2, 1, shards))
+        Settings settings = new Settings(List.of(SMALL_S, largeS), latenessS, 1, 1, 4, 2, 1, shards);
+        cluster = TestCluster.atVersion(clusterVersion, settings, Retention.defaults(settings))
                 .start();
         beganS = Window.containing(SMALL_S, nowS()).startS();
     }

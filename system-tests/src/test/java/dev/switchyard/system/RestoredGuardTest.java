@@ -3,18 +3,20 @@ package dev.switchyard.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.leader.Status;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A guarded window that is open when its cluster is lost. */
 class RestoredGuardTest extends ArchivedCluster {
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aPlainPatchOfAGuardsBaseAfterItsPlanRepricesNothing(boolean archivedInTime) throws IOException {
+    @CsvSource({"true, 2", "false, 2", "false, 3"})
+    void aPlainPatchOfAGuardsBaseAfterItsPlanRepricesNothing(boolean archivedInTime, int version) throws IOException {
+        clusterVersion = version;
         Window planned = LargeWindow.startingIn(45, 76);
         foundWithoutArchive(planned.sizeS(), 1);
         if (archivedInTime) {
@@ -38,7 +40,7 @@ class RestoredGuardTest extends ArchivedCluster {
         }
         assertThat(restore()).as("the time of the loss").isLessThan(large.endS());
 
-        if (!archivedInTime) {
+        if (!archivedInTime && version < ClusterVersion.THIRD) {
             cluster.done("restate", "--from", Biller.start(large), "--to", Biller.end(large), "--abandon");
         }
         String billed = cluster.run("export", "--from", Biller.start(large), "--to", Biller.end(large), "--wait", "8m")

@@ -3,17 +3,19 @@ package dev.switchyard.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What becomes of a large window that a patch fell into, if it is open when its cluster is lost. */
 class RestoredPatchesTest extends ArchivedCluster {
     @Test
     void theInvoiceOfAWindowWaitsForAnOperatorIfItsArchiveNeverSawTheReplacedBuild() throws IOException {
+        clusterVersion = ClusterVersion.SECOND;
         latenessS = 3600;
         foundWithoutArchive(OPEN_S, 1);
         Window small = sendAndPatch(10);
@@ -27,8 +29,9 @@ class RestoredPatchesTest extends ArchivedCluster {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 2})
-    void aWindowThatAPlainPatchFellIntoKeepsThePriceOfItsEarlierEvents(int shards) throws IOException {
+    @CsvSource({"1, 2", "2, 2", "2, 3"})
+    void aWindowThatAPlainPatchFellIntoKeepsThePriceOfItsEarlierEvents(int shards, int version) throws IOException {
+        clusterVersion = version;
         latenessS = 3600;
         found(OPEN_S, shards);
         List<Window> windows = List.of(sendAndPatch(10), sendAndPatch(100), sendAndPatch(1000));

@@ -10,6 +10,7 @@ import dev.switchyard.cli.local.Poll;
 import dev.switchyard.cli.local.Ports;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.client.api.Endpoints;
+import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.FirstJob;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
@@ -82,9 +83,23 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, T
     }
 
     public static TestCluster awaitingRestore(Settings settings) {
+        return awaitingRestore(3, settings);
+    }
+
+    /** As a cluster of an earlier release is before its upgrade is finalized. */
+    public static TestCluster atVersion(int clusterVersion, Settings settings, Retention retention) {
+        int format = Charter.formatOf(clusterVersion);
         return new TestCluster(
-                3,
-                port -> new ClusterSpec(3, port, settings, Retention.defaults(settings), false, true, FirstJob.STOCK));
+                3, port -> new ClusterSpec(3, port, settings, retention, false, false, FirstJob.STOCK, format));
+    }
+
+    public static TestCluster awaitingRestore(int nodes, Settings settings) {
+        return awaitingRestore(nodes, settings, Retention.defaults(settings));
+    }
+
+    public static TestCluster awaitingRestore(int nodes, Settings settings, Retention retention) {
+        return new TestCluster(
+                nodes, port -> new ClusterSpec(nodes, port, settings, retention, false, true, FirstJob.STOCK));
     }
 
     /** Adds JVM options for the nodes. Call it before they start. */
@@ -100,12 +115,16 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, T
     /** Starts the cluster whose folder is in a tar archive, with its own settings and ports. */
     public TestCluster startFrom(Path archive) throws IOException {
         Path dir = Files.createTempDirectory("switchyard-test-");
+        unpack(archive, dir);
+        return startIn(dir);
+    }
+
+    static void unpack(Path archive, Path dir) throws IOException {
         Process tar = new ProcessBuilder("tar", "-xzf", archive.toString(), "-C", dir.toString())
                 .redirectErrorStream(true)
                 .start();
         String output = new String(tar.getInputStream().readAllBytes(), UTF_8);
         assertThat(tar.onExit().join().exitValue()).as(output).isZero();
-        return startIn(dir);
     }
 
     private TestCluster startIn(Path dir) {

@@ -2,6 +2,7 @@ package dev.switchyard.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
@@ -33,7 +34,9 @@ class UnconfirmedRestoreTest extends ArchivedCluster {
     }
 
     @Test
-    void identitiesThatAreLeftInTheArchivePutNewInvoicesInDoubt() throws IOException {
+    void identitiesThatAreLeftInAnArchiveWithoutStatePutNewInvoicesInDoubt() throws IOException {
+        clusterVersion = ClusterVersion.SECOND;
+
         found(4, 1);
         user().awaitLogTime(Biller.end(sendAndAwaitSealed()).plusSeconds(10));
         remember = "5s";

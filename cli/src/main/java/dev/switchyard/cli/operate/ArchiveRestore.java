@@ -5,11 +5,11 @@ import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
+import dev.switchyard.conversion.archive.RelivedControl;
+import dev.switchyard.conversion.archive.Reliving;
+import dev.switchyard.conversion.archive.RestorePoint;
 import dev.switchyard.core.archive.ArchiveException;
 import dev.switchyard.core.archive.ObjectStore;
-import dev.switchyard.core.archive.RelivedControl;
-import dev.switchyard.core.archive.Reliving;
-import dev.switchyard.core.archive.RestorePoint;
 import dev.switchyard.core.archive.Segment;
 import dev.switchyard.core.archive.SegmentScan;
 import dev.switchyard.core.backup.BackupRecord;
@@ -18,7 +18,6 @@ import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.Past;
 import dev.switchyard.core.partition.KeySeeds;
 import dev.switchyard.core.revision.Order;
-import dev.switchyard.core.timeline.Hold;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.Settings;
@@ -201,8 +200,7 @@ final class ArchiveRestore {
         point.logsThatEndEarly()
                 .forEach(log -> out.note("WARNING: " + log
                         + " ends well before its cluster did. It was behind, or has lost its last objects."));
-        Instant through = Instant.ofEpochSecond(
-                Hold.acknowledgedThroughS(point.throughS(), point.timeline().routing()));
+        Instant through = Instant.ofEpochSecond(point.throughS());
         return out.result(
                 new Result(backup.start().clusterId(), through, backup.windows()),
                 text.formatted(

@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -95,8 +96,14 @@ public final class RestoreCommand extends ClusterCommand {
             converter = Lifespan.class,
             paramLabel = "TIME",
             description =
-                    "From an archive, take only the identities of the last TIME, which is quicker. Default: all that the old cluster had.")
+                    "From an archive of release 0.6 or earlier, take only the identities of the last TIME, which is quicker. Default: all that the old cluster had.")
     private @Nullable Duration remember;
+
+    @Option(
+            names = "--cut",
+            paramLabel = "NUMBER",
+            description = "From an archive that is damaged, take the older state that `restore` has offered.")
+    private @Nullable Long cut;
 
     /** Null for a file. See {@link ArchiveRestore.Upload}. */
     private @Nullable LongSupplier relive;
@@ -120,8 +127,9 @@ public final class RestoreCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
         if (!source.matches("(?s)\\w+:/.*") && !Files.isDirectory(Path.of(source))) {
-            if (remember != null) {
-                throw Failure.wrongCall("--remember is for an archive, and " + source + " is none");
+            if (remember != null || cut != null) {
+                throw Failure.wrongCall(
+                        (cut == null ? "--remember" : "--cut") + " is for an archive, and " + source + " is none");
             }
             file = Path.of(source);
             return restoreFile();
@@ -129,6 +137,20 @@ public final class RestoreCommand extends ClusterCommand {
         if (nothingLost || dropLate) {
             throw Failure.wrongCall(
                     "--nothing-lost and --drop-late are for a file; an archive leaves no window incomplete");
+        }
+        StateRestore state = new StateRestore(ArchiveOption.url(source), cut, out);
+        if (checkOnly && state.hasState()) {
+            return state.check();
+        }
+        OptionalInt loaded = checkOnly ? OptionalInt.empty() : state.restore(api());
+        if (loaded.isPresent()) {
+            if (remember != null) {
+                out.note("Every identity was restored. --remember is only for archives of release 0.6 or earlier.");
+            }
+            return loaded.getAsInt();
+        }
+        if (cut != null) {
+            throw Failure.refused("--cut is for an archive that has state, and " + source + " has none");
         }
         ArchiveRestore archive = new ArchiveRestore(
                 ArchiveOption.url(source), remember == null ? Long.MAX_VALUE : remember.toSeconds(), out);

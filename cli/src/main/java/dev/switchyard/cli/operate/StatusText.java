@@ -66,9 +66,11 @@ final class StatusText {
         }
         return "The archive in " + Text.line(url)
                 + (status.archivedThrough() == null
-                        ? " has yet to be reached by every log"
-                        : " is whole" + (status.archivedSince() == null ? "" : " from " + status.archivedSince())
-                                + " up to " + status.archivedThrough())
+                        ? " has no whole copy of this cluster yet"
+                        : " is whole up to " + status.archivedThrough()
+                                + (status.archivedSince() == null
+                                        ? ""
+                                        : ", and has the events from " + status.archivedSince()))
                 + ".\n";
     }
 

@@ -21,7 +21,7 @@ public final class ArchivedLog {
         segments = new Series(store, owner, prefixOf(log));
     }
 
-    static String prefixOf(int log) {
+    public static String prefixOf(int log) {
         return "logs/" + log + "/";
     }
 
@@ -66,7 +66,7 @@ public final class ArchivedLog {
     }
 
     /** A log time from which the log has served for so long, and no later than the guess. */
-    long servedBeforeS(SegmentHeader last, long spanS, long guessS) {
+    public long servedBeforeS(SegmentHeader last, long spanS, long guessS) {
         for (long timeS = guessS; ; ) {
             long number = firstReaching(timeS, last.oldest(), last.number());
             SegmentHeader before = number > last.oldest() ? firstSound(number - 1, number - 1) : null;

@@ -13,7 +13,7 @@ import java.util.stream.IntStream;
  *
  * @param earliestS of the events' own times
  */
-record BackfillSpan(long firstLoggedS, long lastLoggedS, long earliestS, long latestS) {
+public record BackfillSpan(long firstLoggedS, long lastLoggedS, long earliestS, long latestS) {
     private static final int MAX_SPANS = 128;
     private static final long JOINED_S = 60;
 

@@ -45,7 +45,7 @@ public final class LogArchiver {
          */
         IdentityTransfer.@Nullable Page identities(Checkpoint at, String from);
 
-        /** See {@link RestorePoint#neededFromS}. */
+        /** A restore would read no segment from before this log time. */
         long neededFromS();
 
         /** Old segments may be in cold storage. They stay until the next search, and new ones are stored all the same. */

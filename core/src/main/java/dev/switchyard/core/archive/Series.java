@@ -22,7 +22,7 @@ import java.util.zip.CRC32C;
  * sections
  * </pre>
  */
-final class Series {
+public final class Series {
     private static final int FORMAT = 1;
     /** Most heads are shorter, and then take one request. */
     private static final int FIRST_READ_BYTES = 2048;
@@ -36,8 +36,8 @@ final class Series {
     private final String prefix;
 
     /** An object's header, and where its sections lie. */
-    final class Head {
-        final Bytes header;
+    public final class Head {
+        public final Bytes header;
         private final long number;
         private final long firstOffset;
         private final List<Long> words;
@@ -58,7 +58,7 @@ final class Series {
         }
 
         /** With one request, or none if they are empty. */
-        List<Bytes> read(int from, int until) {
+        public List<Bytes> read(int from, int until) {
             int length = Math.toIntExact(bytes(from, until));
             Bytes all = length == 0 ? Bytes.EMPTY : readExactly(number, firstOffset + bytes(0, from), length);
             List<Bytes> sections = new ArrayList<>();
@@ -81,14 +81,14 @@ final class Series {
         }
     }
 
-    Series(ObjectStore store, ArchiveOwner owner, String prefix) {
+    public Series(ObjectStore store, ArchiveOwner owner, String prefix) {
         this.store = store;
         this.owner = owner;
         this.prefix = prefix;
     }
 
     /** False if another writer, or an earlier try, has taken the number. */
-    boolean create(long number, Bytes header, List<Bytes> sections) {
+    public boolean create(long number, Bytes header, List<Bytes> sections) {
         owner.require(store); // The place may have been emptied, or given to another cluster.
         if (followsGap(number)) { // Or emptied and begun again, so that the writer must start from what is there.
             throw ArchiveException.missing(store, key(number - 1));
@@ -111,7 +111,7 @@ final class Series {
         return number > 0 && store.read(key(number - 1), 0, 1) == null;
     }
 
-    Head head(long number) {
+    public Head head(long number) {
         Bytes first = store.read(key(number), 0, FIRST_READ_BYTES);
         if (first == null) {
             throw ArchiveException.missing(store, key(number));
@@ -141,11 +141,11 @@ final class Series {
         return found;
     }
 
-    OptionalLong newest() {
+    public OptionalLong newest() {
         return end(prefix, DEPTH, 0, Comparator.reverseOrder());
     }
 
-    OptionalLong oldest() {
+    public OptionalLong oldest() {
         return end(prefix, DEPTH, 0, Comparator.naturalOrder());
     }
 
@@ -164,7 +164,7 @@ final class Series {
                 .orElse(OptionalLong.empty());
     }
 
-    void delete(long number) {
+    public void delete(long number) {
         store.delete(key(number));
     }
 

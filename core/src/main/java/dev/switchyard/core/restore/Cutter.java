@@ -4,6 +4,7 @@ import dev.switchyard.core.Messages;
 import dev.switchyard.core.archive.ArchiveException;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.ledger.ShardReportReply;
+import dev.switchyard.core.timeline.Floors;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
 import java.util.Collection;
@@ -36,13 +37,13 @@ public final class Cutter {
      * An event that is only in an inbox is due by two seconds after a tick that came before its ack, and no log passes that time without
      * it. A restore forgets the inboxes, so senders must go back further than the logs' time.
      */
-    public static final long INBOX_LEAD_S = 3;
+    public static final long INBOX_LEAD_S = Floors.SLACK_S + 1;
 
     /** The cluster's groups. Each call goes to a group's leader and returns at once. Its result waits for the answer, or throws. */
     public interface Groups {
         Supplier<Reading> read(GroupId group);
 
-        /** The newest result of {@link GroupArchive#putSnapshot} with that base; else the base. */
+        /** The newest result of {@link GroupArchive#putSnapshot} with that base, from any replica; else the base. */
         Supplier<StoredSnapshot> snapshot(GroupId group, StoredSnapshot base);
 
         /** See {@link GroupArchive#putEntries}. */
@@ -60,8 +61,11 @@ public final class Cutter {
     private final Charter charter;
     private final StateArchive archive;
     private final Groups groups;
+    private final List<LostArchive> earlier;
 
-    public Cutter(Charter charter, StateArchive archive, Groups groups) {
+    /** @param earlier as in {@link StateCut#getEarlierList} */
+    public Cutter(Charter charter, StateArchive archive, Groups groups, List<LostArchive> earlier) {
+        this.earlier = earlier;
         this.charter = charter;
         this.archive = archive;
         this.groups = groups;
@@ -96,6 +100,9 @@ public final class Cutter {
             return new Discarded(misfit);
         }
         StateCut cut = describe(previous, snapshots, readings);
+        if (cut.getGroupsList().stream().anyMatch(part -> part.getSnapshot().getIndex() > part.getIndex())) {
+            return new Discarded("a follower's snapshot is ahead of what its leader has applied");
+        }
         putEntries(before, cut);
         return archive.publish(cut) ? new Made(cut) : new Discarded("another node has made this cut");
     }
@@ -154,11 +161,15 @@ public final class Cutter {
                 .setCharter(Messages.wrap(Json.encode(Revival.withoutSecrets(charter))))
                 .setFoundedS(control.ofControl().foundedS())
                 .setArchivedThroughS(slowestS - INBOX_LEAD_S)
-                .setTimeS(control.timeS());
+                .setTimeS(control.timeS())
+                .addAllEarlier(earlier);
         if (previous != null) {
             cut.setNumber(previous.getNumber() + 1).setPreviousSha256(StateArchive.hashOf(previous));
         }
-        readings.forEach((group, reading) -> cut.addGroups(part(group, of(group, snapshots), reading.index())));
+        readings.forEach((group, reading) ->
+                cut.addGroups(part(group, of(group, snapshots), reading.index()).toBuilder()
+                        .setTimeS(reading.timeS())
+                        .setIdentities(reading.identities())));
         ShardReportReply root = of(GroupId.LEDGER, readings).root();
         return (root == null ? cut : cut.setRootStanding(Messages.wrap(Json.encode(root)))).build();
     }

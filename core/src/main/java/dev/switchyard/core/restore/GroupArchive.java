@@ -10,14 +10,17 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an archive holds of one group. Every object's name ends with its SHA-256, so any number of writers agree, and a reader can check
@@ -75,10 +78,14 @@ public final class GroupArchive {
         if (local.index() <= base.getIndex()) {
             return base;
         }
-        List<StoredFile> earlier = reusableAfter(base);
+        // Also from a try that broke off.
+        Set<String> present = keys(PIECES);
+        List<StoredFile> earlier = reusableAfter(base).stream()
+                .filter(file -> file.getPiecesList().stream().map(this::key).allMatch(present::contains))
+                .toList();
         Map<String, StoredPiece> pieces = new HashMap<>();
         earlier.forEach(file -> file.getPiecesList().forEach(piece -> pieces.put(piece.getSha256(), piece)));
-        Set<String> present = keys(PIECES); // From a try that broke off.
+
         SnapshotFiles.Builder all = SnapshotFiles.newBuilder();
         for (LocalSnapshot.File file : local.files()) {
             StoredFile.Builder stored =
@@ -101,18 +108,23 @@ public final class GroupArchive {
 
     /** With those of a later snapshot that no cut has taken. A long upload is out of date when it ends, and the next must be short. */
     private List<StoredFile> reusableAfter(StoredSnapshot base) {
-        List<StoredFile> files = new ArrayList<>(files(base));
+        List<StoredFile> files = new ArrayList<>(base.equals(NO_SNAPSHOT) ? List.of() : filesIfSound(key(base)));
         Set<StoredPiece> kept =
                 files.stream().flatMap(file -> file.getPiecesList().stream()).collect(Collectors.toSet());
         list(SNAPSHOTS).stream()
                 .filter(later -> later.first > base.getIndex())
                 .max(Comparator.comparingLong(Stored::first))
                 .stream()
-                .flatMap(later -> filesAt(later.key).stream())
+                .flatMap(later -> filesIfSound(later.key).stream())
                 .filter(file -> file.getPiecesList().stream()
                         .allMatch(piece -> piece.getFirstIndex() > base.getIndex() || kept.contains(piece)))
                 .forEach(files::add);
         return files;
+    }
+
+    /** A list that the store has lost or changed only costs an upload. */
+    private List<StoredFile> filesIfSound(String key) {
+        return StateArchive.unlessDamaged(() -> filesAt(key)).orElse(List.of());
     }
 
     private List<StoredPiece> putFile(
@@ -137,14 +149,19 @@ public final class GroupArchive {
 
     /** Returns once the archive has the entries after one index and through another. */
     public void putEntries(long afterIndex, long throughIndex, Entries log) {
-        List<Stored> present = null;
+        NavigableMap<Long, Stored> present = null;
         for (long next = afterIndex + 1; next <= throughIndex; ) {
+            Stored there = present == null ? null : furthestWith(next, present);
+            if (there != null) {
+                next = there.last + 1;
+                continue;
+            }
             List<Bytes> entries = log.read(next, throughIndex, objectBytes);
             if (present == null && next + entries.size() <= throughIndex) {
-                present = list(ENTRIES); // Only a backlog is worth that request: a try may have broken off.
+                present = runs(); // Only a backlog is worth that request: a try may have broken off.
+                there = furthestWith(next, present);
             }
-            Optional<Stored> there = present == null ? Optional.empty() : furthestWith(next, present);
-            next = 1 + (there.isPresent() ? there.get().last : putRun(next, entries));
+            next = 1 + (there != null ? there.last : putRun(next, entries));
         }
     }
 
@@ -183,21 +200,53 @@ public final class GroupArchive {
 
     /** The entries of the cut after its snapshot, in order. They can be read in any. */
     public List<Run> runsOf(GroupCut cut) {
-        List<Stored> all = list(ENTRIES);
-        List<Run> runs = new ArrayList<>();
-        for (long next = cut.getSnapshot().getIndex() + 1; next <= cut.getIndex(); ) {
-            String wanted = prefix + ENTRIES + next + "-*";
-            Stored run = furthestWith(next, all).orElseThrow(() -> ArchiveException.missing(store, wanted));
-            runs.add(new Run(run.key, run.first, next, Math.min(run.last, cut.getIndex()), run.bytes));
-            next = run.last + 1;
+        List<Run> runs = runsUpToGap(cut);
+        long next = indexAfter(runs, cut);
+        if (next <= cut.getIndex()) {
+            throw ArchiveException.missing(store, prefix + ENTRIES + next + "-*");
         }
         return runs;
     }
 
-    private static Optional<Stored> furthestWith(long index, List<Stored> runs) {
-        return runs.stream()
-                .filter(run -> run.first <= index && index <= run.last)
-                .max(Comparator.comparingLong(Stored::last).thenComparing(Stored::key));
+    /** The first entry of the cut that no object has. */
+    OptionalLong firstGap(GroupCut cut) {
+        long next = indexAfter(runsUpToGap(cut), cut);
+        return next <= cut.getIndex() ? OptionalLong.of(next) : OptionalLong.empty();
+    }
+
+    private static long indexAfter(List<Run> runs, GroupCut cut) {
+        return 1 + (runs.isEmpty() ? cut.getSnapshot().getIndex() : runs.get(runs.size() - 1).throughIndex);
+    }
+
+    private List<Run> runsUpToGap(GroupCut cut) {
+        NavigableMap<Long, Stored> all = runs();
+        List<Run> runs = new ArrayList<>();
+        for (long next = indexAfter(runs, cut); next <= cut.getIndex(); next = indexAfter(runs, cut)) {
+            Stored run = furthestWith(next, all);
+            if (run == null) {
+                break;
+            }
+            runs.add(new Run(run.key, run.first, next, Math.min(run.last, cut.getIndex()), run.bytes));
+        }
+        return runs;
+    }
+
+    /** By their first entries, and without those that lie within another. */
+    private NavigableMap<Long, Stored> runs() {
+        NavigableMap<Long, Stored> runs = new TreeMap<>();
+        list(ENTRIES).stream()
+                .sorted(Comparator.comparingLong(Stored::first).thenComparing(Stored::key))
+                .forEachOrdered(run -> {
+                    if (runs.isEmpty() || run.last > runs.lastEntry().getValue().last) {
+                        runs.put(run.first, run);
+                    }
+                });
+        return runs;
+    }
+
+    private static @Nullable Stored furthestWith(long index, NavigableMap<Long, Stored> runs) {
+        Map.Entry<Long, Stored> run = runs.floorEntry(index);
+        return run != null && index <= run.getValue().last ? run.getValue() : null;
     }
 
     /** The keys of all that the cut needs. It throws if one is missing, but reads only the list of files. */

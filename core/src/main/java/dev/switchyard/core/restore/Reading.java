@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param objection why no cut can be made of such a state; null if one can
  * @param control null unless the group is control
  * @param root null unless the group is the root of a sharded ledger
+ * @param identities how many a log remembers
  */
 public record Reading(
         long index,
@@ -28,7 +29,8 @@ public record Reading(
         long epoch,
         @Nullable String objection,
         @Nullable OfControl control,
-        @Nullable ShardReportReply root) {
+        @Nullable ShardReportReply root,
+        long identities) {
     private static final String AWAITS_RESTORE = "the cluster awaits a restore";
 
     /** @param foundedS the first tick */
@@ -40,7 +42,7 @@ public record Reading(
                 state.config().revision(),
                 routing.logs(state.settings),
                 state.timeline().tickFromS(0));
-        return new Reading(index, state.timeS(), routing.newestNumber(), objectionTo(state), own, null);
+        return new Reading(index, state.timeS(), routing.newestNumber(), objectionTo(state), own, null, 0);
     }
 
     private static @Nullable String objectionTo(ControlState state) {
@@ -54,11 +56,12 @@ public record Reading(
         boolean isRoot = !group.isLedgerShard() && !settings.shardGroups().isEmpty();
         // A backup opens the cluster to events long before the ledger has all of it.
         String objection = ledger.inheritedThroughS().isEmpty() ? AWAITS_RESTORE : null;
-        return new Reading(index, ledger.timeS(), ledger.epoch(), objection, null, isRoot ? ledger.standing(0) : null);
+        return new Reading(
+                index, ledger.timeS(), ledger.epoch(), objection, null, isRoot ? ledger.standing(0) : null, 0);
     }
 
-    public static Reading of(PartitionState log) {
-        return new Reading(log.index(), log.timeS(), log.routing().newestNumber(), null, null, null);
+    public static Reading of(PartitionState log, long identities) {
+        return new Reading(log.index(), log.timeS(), log.routing().newestNumber(), null, null, null, identities);
     }
 
     OfControl ofControl() {

@@ -17,9 +17,11 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * All that a restore changes in the state that it loads. Each group starts from its snapshot in the cut, then has the cut's entries as
@@ -56,7 +58,19 @@ public final class Revival {
         return lost;
     }
 
-    static Charter charterOf(StateCut cut) {
+    /** The archives that a cluster reads once it is restored from that cut in that place, the latest first. */
+    public static List<LostArchive> archivesBehind(StateCut cut, String url) {
+        LostArchive.Builder last =
+                LostArchive.newBuilder().setUrl(url).setClusterId(charterOf(cut).clusterId());
+        cut.getGroupsList().stream()
+                .filter(part -> new GroupId(part.getGroup()).isPartition())
+                .sorted(Comparator.comparingInt(GroupCut::getGroup))
+                .forEach(log -> last.addKeptBeforeS(log.getTimeS()));
+        return Stream.concat(Stream.of(last.build()), cut.getEarlierList().stream())
+                .toList();
+    }
+
+    public static Charter charterOf(StateCut cut) {
         return Json.decodeExactly(Messages.bytes(cut.getCharter()), Charter.class);
     }
 

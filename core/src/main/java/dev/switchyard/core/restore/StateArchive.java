@@ -7,12 +7,16 @@ import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.MalformedException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * The part of an archive that holds a cluster's state. Any thread may call it, and any call may throw an {@link ArchiveException}.
@@ -104,22 +108,50 @@ public record StateArchive(ObjectStore store, int objectBytes) {
     public Optional<StateCut> newestWhole(Set<String> changed) {
         List<Long> numbers = new ArrayList<>(numbers());
         Collections.reverse(numbers);
-        return numbers.stream()
-                .flatMap(number -> ifWhole(number, changed).stream())
-                .findFirst();
+        // Most cuts lack the same object, and looking at every group of each would take thousands of requests.
+        Set<Integer> damaged = new HashSet<>();
+        for (long number : numbers) {
+            Optional<StateCut> whole = unlessDamaged(() -> cut(number)).filter(cut -> isWhole(cut, changed, damaged));
+            if (whole.isPresent()) {
+                return whole;
+            }
+        }
+        return Optional.empty();
     }
 
-    private Optional<StateCut> ifWhole(long number, Set<String> changed) {
+    private boolean isWhole(StateCut cut, Set<String> changed, Set<Integer> damaged) {
+        List<GroupCut> parts = new ArrayList<>(cut.getGroupsList());
+        parts.sort(Comparator.comparing(part -> !damaged.contains(part.getGroup())));
+        for (GroupCut part : parts) {
+            if (unlessDamaged(() -> of(part).keysOf(part))
+                    .filter(keys -> Collections.disjoint(keys, changed))
+                    .isEmpty()) {
+                damaged.add(part.getGroup());
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Empty if it meets an object that is missing or changed. */
+    static <T> Optional<T> unlessDamaged(Supplier<T> read) {
         try {
-            return Optional.of(cut(number))
-                    .filter(cut -> cut.getGroupsList().stream()
-                            .allMatch(group -> Collections.disjoint(of(group).keysOf(group), changed)));
+            return Optional.of(read.get());
         } catch (ArchiveException e) {
             if (!e.isLasting()) {
                 throw e;
             }
             return Optional.empty();
         }
+    }
+
+    /** What to add to the message when a cut has failed. It is empty unless another would do better. */
+    public String offer(long failedCut, Set<String> changed) {
+        return newestWhole(changed)
+                .filter(whole -> whole.getNumber() != failedCut)
+                .map(whole -> ".\nAnother cut has all its objects, and reaches to %s. To restore that, add --cut %d"
+                        .formatted(Instant.ofEpochSecond(whole.getArchivedThroughS()), whole.getNumber()))
+                .orElse("");
     }
 
     /** Deletes all but so many of the newest cuts, at least two, and then whatever no kept or later cut can need. */

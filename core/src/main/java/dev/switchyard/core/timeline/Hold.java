@@ -3,7 +3,6 @@ package dev.switchyard.core.timeline;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
-import dev.switchyard.protocol.ClusterVersion;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -58,14 +57,6 @@ public record Hold(
             }
         }
         return given == epochs.size() ? held : new Timeline(held.runs(), new Routing(epochs.subList(0, given)));
-    }
-
-    /**
-     * Logs that have all reached {@code loggedS} hold every event that was acknowledged before the result. One that was acknowledged
-     * later may be in an inbox alone, which no archive has.
-     */
-    public static long acknowledgedThroughS(long loggedS, Routing routing) {
-        return routing.clusterVersion() >= ClusterVersion.THIRD ? loggedS - Floors.SLACK_S - 1 : loggedS;
     }
 
     /** The tick after which the logs last split or a bucket was last widened, as of that epoch. */

@@ -282,29 +282,6 @@ class LogArchiveTest {
     }
 
     @Test
-    void aJarInColdStorageIsFoundAndADeletedOneIsNot() {
-        Blobs jars = new ArchivedHistory(store, OWNER).jars;
-        String jar = jars.put(Bytes.of(new byte[] {1}));
-        store.cold.addAll(store.objects.keySet());
-        assertThat(jars.has(jar)).isTrue();
-
-        store.delete(jars.prefix() + jar);
-        assertThat(jars.has(jar)).isFalse();
-    }
-
-    @Test
-    void aHistoryWhoseFirstPageHasAgedOutIsNotGoneOnWith() {
-        Series pages = new ArchivedHistory(store, OWNER).pages;
-        pages.create(0, Json.encode(HistoryPage.NONE), List.of());
-        pages.create(1, Json.encode(HistoryPage.NONE), List.of());
-        assertThat(new HistoryArchiver(store, OWNER, null).throughS()).isZero();
-
-        pages.delete(0);
-
-        assertThatThrownBy(() -> new HistoryArchiver(store, OWNER, null)).hasMessageContaining("name an empty place");
-    }
-
-    @Test
     void afterAGapItIsWholeOnlyFromThereOn() {
         write(1, 200, 3);
         Replica before = new Replica();

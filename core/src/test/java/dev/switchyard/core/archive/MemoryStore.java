@@ -1,5 +1,6 @@
 package dev.switchyard.core.archive;
 
+import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
 import java.util.Arrays;
@@ -14,8 +15,14 @@ import java.util.function.BooleanSupplier;
 public final class MemoryStore implements ObjectStore {
     public final NavigableMap<String, byte[]> objects = new TreeMap<>();
     public BooleanSupplier fails = () -> false;
-    final Set<String> cold = new HashSet<>();
+    public final Set<String> cold = new HashSet<>();
     long readBytes;
+
+    /** Gives a log a first segment with that header, and no events. */
+    public void addEmptySegment(ArchiveOwner owner, int log, SegmentHeader header) {
+        new ArchivedLog(this, owner, log)
+                .segments.create(0, header.encode(), new SegmentWriter(new IdentityKey(1, 2)).finish());
+    }
 
     @Override
     public boolean create(String key, List<Bytes> parts) {

@@ -10,12 +10,21 @@ import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.GroupId;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The simulator shows why these rules are needed. Here each has a case of its own. */
 class CutterTest {
     private final ModelGroups cluster = new ModelGroups();
+
+    @Test
+    void noCutHasASnapshotThatIsAheadOfItsLeader() {
+        cluster.append(ModelGroups.LOG, 3);
+        cluster.group(ModelGroups.LOG).snapshotIndex = 3;
+
+        assertThat(cluster.tryCut()).isInstanceOf(Cutter.Discarded.class);
+    }
 
     @Test
     void snapshotsAreChosenFirstAndEachGroupIsReadBeforeThoseThatFeedIt() {
@@ -114,7 +123,8 @@ class CutterTest {
     void anotherClustersArchiveIsLeftAloneThoughItHadTheSameCharter() {
         cluster.cut();
         Charter other = ModelGroups.charter("other", 1, ModelGroups.SETTINGS, 3);
-        assertThatThrownBy(new Cutter(other, cluster.archive, cluster)::cut).hasMessageContaining("another cluster");
+        assertThatThrownBy(new Cutter(other, cluster.archive, cluster, List.of())::cut)
+                .hasMessageContaining("another cluster");
 
         cluster.control = new Reading.OfControl(1, 2, 51);
         assertThatThrownBy(cluster::tryCut).hasMessageContaining("another cluster");

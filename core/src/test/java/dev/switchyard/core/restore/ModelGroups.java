@@ -68,7 +68,7 @@ final class ModelGroups implements Cutter.Groups {
     }
 
     Cutter.Result tryCut() {
-        return new Cutter(CHARTER, archive, this).cut();
+        return new Cutter(CHARTER, archive, this, List.of()).cut();
     }
 
     StateCut cut() {
@@ -112,7 +112,8 @@ final class ModelGroups implements Cutter.Groups {
                 group.epoch,
                 group.objection,
                 id.equals(GroupId.CONTROL) ? control : null,
-                null);
+                null,
+                0);
         afterReading.accept(id);
         return answer(reading);
     }

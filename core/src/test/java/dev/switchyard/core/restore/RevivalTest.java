@@ -18,14 +18,21 @@ import dev.switchyard.core.ledger.ShardReportReply;
 import dev.switchyard.core.partition.Backfill;
 import dev.switchyard.core.partition.PartitionEntry;
 import dev.switchyard.core.timeline.Advance;
+import dev.switchyard.core.timeline.BucketSet;
+import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
+import dev.switchyard.core.timeline.LevelMeters;
+import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.core.worker.Build;
+import dev.switchyard.job.LevelSource;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -83,6 +90,28 @@ class RevivalTest {
         assertThat(state.roster.births()).isNull();
         assertThat(state.config.tokens()).containsOnlyKeys("heir-token");
         assertThat(state.config.retention().archive()).isEqualTo("/heir");
+    }
+
+    @Test
+    void thousandsOfBuildsWithDifferentLevelsAreRestored() {
+        ControlState state = ControlState.founding(CHARTER);
+        List<Epoch> epochs = new ArrayList<>(state.timeline.routing().epochs());
+        Map<String, BucketSet> owners = epochs.get(0).owners();
+        for (int build = 1; build <= 4000; build++) {
+            List<LevelSource> own = List.of(new LevelSource("level-" + build, "vm", "id, value"));
+            LevelMeters levels = new LevelMeters("v1", Build.id("v1", build), build, own);
+            epochs.add(new Epoch(build + 1L, build, owners, Map.of(), null, null, null, null, false, levels, null));
+        }
+        state.timeline = new Timeline(state.timeline.withTick(5000).runs(), new Routing(epochs));
+
+        ControlState loaded = ControlState.restore(SETTINGS, state.snapshot());
+        loaded.replay(revival.controlEntry(loaded, Map.of()));
+
+        assertThat(ControlState.restore(SETTINGS, loaded.snapshot())
+                        .timeline
+                        .routing()
+                        .levels())
+                .hasSize(4000);
     }
 
     @Test

@@ -168,6 +168,27 @@ class StateArchiveTest {
         }
     }
 
+    @Test
+    void entriesThatTheStoreHasLostComeAgainAndALostPieceWithTheNextSnapshot() {
+        log.files.put("fixed", "the same in each snapshot");
+        log.snapshotIndex = 0;
+        cluster.append(LOG, 20);
+        StateCut cut = cluster.cut();
+        Upkeep upkeep = new Upkeep(cluster.archive, cluster);
+
+        cluster.store.delete(keys("state/partition-0/entries/").get(2));
+        assertThat(upkeep.check(cut)).isEmpty();
+        assertThat(cluster.download(cut)).isEqualTo(cluster.held());
+
+        String piece = keys("state/partition-0/pieces/").get(0);
+        cluster.store.delete(piece);
+        assertThat(upkeep.check(cluster.cut())).contains("the archive lacks memory/" + piece);
+        log.snapshotIndex = 5;
+        StateCut mended = cluster.cut();
+        assertThat(upkeep.check(mended)).isEmpty();
+        assertThat(cluster.download(mended)).isEqualTo(cluster.held());
+    }
+
     private List<String> keys(String prefix) {
         return cluster.store.objects.keySet().stream()
                 .filter(key -> key.startsWith(prefix))

@@ -1,10 +1,11 @@
 package dev.switchyard.server.archive;
 
+import dev.switchyard.conversion.archive.HistoryArchiver;
 import dev.switchyard.core.archive.ArchiveException;
 import dev.switchyard.core.archive.ArchiveOwner;
-import dev.switchyard.core.archive.HistoryArchiver;
 import dev.switchyard.core.archive.ObjectStore;
 import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.server.control.ArchiveProgress;
 import dev.switchyard.server.control.ClusterLink;
@@ -22,7 +23,9 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps a thread copying each log that this node leads, while there is an archive. The first log's leader also copies the history. */
+/** Keeps a thread copying each log that this node leads, while there is an archive. The first log's leader also makes the
+ * cuts; or, until the upgrade from 0.6 is finalized, copies the history as that release does.
+ */
 public final class Archivers implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Archivers.class);
     private static final long REST_MS = 250;
@@ -35,6 +38,7 @@ public final class Archivers implements AutoCloseable {
     private final HistoryArchiver.Source history;
     private final NodeArchive archive;
     private final StoredLogs logs;
+    private final GroupCalls groups;
     private final ArchiveProgress progress;
     private final Set<GroupId> running = ConcurrentHashMap.newKeySet();
     private final ThreadFactory threads = new DefaultThreadFactory("archiver", true);
@@ -46,7 +50,9 @@ public final class Archivers implements AutoCloseable {
             NodeArchive archive,
             StoredLogs logs,
             HistoryArchiver.Source history,
-            ArchiveProgress progress) {
+            ArchiveProgress progress,
+            GroupCalls groups) {
+        this.groups = groups;
         this.history = history;
         this.charter = charter;
         this.link = link;
@@ -58,12 +64,18 @@ public final class Archivers implements AutoCloseable {
     /** Call it at least once a second. It does not block. */
     public void look() {
         String url = archive.url();
+        groups.keepEntries(url != null && hasCuts());
         ArchiveOwner owner = url == null ? null : archive.owner();
         if (url == null || owner == null) {
             return;
         }
-        if (logs.leads(0)) {
+        if (logs.leads(0) && !hasCuts()) {
             new Duty(GroupId.LEDGER, 0, url, owner, store -> new HistoryCopy(link, history, store, owner)).begin();
+        } else if (logs.leads(0) && !running.contains(GroupId.CONTROL)) {
+            // What it knows of damage must outlast a failure.
+            StateCopy state = new StateCopy(
+                    charter, link, archive, url, owner, groups, why -> progress.hasProblem(GroupId.CONTROL, url, why));
+            new Duty(GroupId.CONTROL, 0, url, owner, store -> state).begin();
         }
         IntStream.range(0, link.timeline().routing().logs(charter.settings()))
                 .filter(logs::leads)
@@ -74,6 +86,10 @@ public final class Archivers implements AutoCloseable {
                                 owner,
                                 store -> new LogCopy(charter, link, logs, log, store, owner))
                         .begin());
+    }
+
+    private boolean hasCuts() {
+        return link.timeline().routing().clusterVersion() >= ClusterVersion.THIRD;
     }
 
     /** Lasts while this node leads that log, and the archive stays the same. */
@@ -102,7 +118,8 @@ public final class Archivers implements AutoCloseable {
         }
 
         private boolean lasts() {
-            return !closed && logs.leads(log) && url.equals(archive.url());
+            boolean isReplaced = group.equals(GroupId.LEDGER) && hasCuts();
+            return !closed && logs.leads(log) && url.equals(archive.url()) && !isReplaced;
         }
 
         private void run() {
@@ -137,7 +154,9 @@ public final class Archivers implements AutoCloseable {
         }
 
         private void keepUp(Copy copy) {
-            note(copy);
+            if (!group.equals(GroupId.CONTROL)) { // That knows how far the archive reaches only once it has made a cut.
+                note(copy);
+            }
             while (lasts()) {
                 boolean more = copy.step();
                 if (copy.throughS() > throughS) {

@@ -1,8 +1,8 @@
 package dev.switchyard.server.archive;
 
+import dev.switchyard.conversion.archive.ClusterCut;
+import dev.switchyard.conversion.archive.HistoryArchiver;
 import dev.switchyard.core.archive.ArchiveOwner;
-import dev.switchyard.core.archive.ClusterCut;
-import dev.switchyard.core.archive.HistoryArchiver;
 import dev.switchyard.core.archive.LogArchiver;
 import dev.switchyard.core.archive.ObjectStore;
 import dev.switchyard.core.backup.KeptWindows;

@@ -1,17 +1,18 @@
 package dev.switchyard.server.archive;
 
+import dev.switchyard.conversion.archive.RestorePoint;
 import dev.switchyard.core.archive.ArchiveException;
 import dev.switchyard.core.archive.ArchiveOwner;
 import dev.switchyard.core.archive.ArchivedLog;
 import dev.switchyard.core.archive.LogArchiver;
 import dev.switchyard.core.archive.ObjectStore;
-import dev.switchyard.core.archive.RestorePoint;
 import dev.switchyard.core.archive.SegmentHeader;
 import dev.switchyard.core.backup.IdentityTransfer;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.feed.LogEntry;
 import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.KeySeeds;
+import dev.switchyard.core.restore.StateArchive;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.control.ClusterLink;
@@ -34,9 +35,10 @@ final class LogCopy implements Copy {
             implements LogArchiver.Source {
         @Override
         public IdentityTransfer.@Nullable Page identities(Checkpoint at, String from) {
-            return link.timeline().routing().clusterVersion() < ClusterVersion.SECOND
-                    ? null
-                    : logs.identities(charter, log, at, from);
+            // Later they are in the snapshots.
+            return link.timeline().routing().clusterVersion() == ClusterVersion.SECOND
+                    ? logs.identities(charter, log, at, from)
+                    : null;
         }
 
         @Override
@@ -47,7 +49,8 @@ final class LogCopy implements Copy {
 
         @Override
         public long neededFromS() {
-            return RestorePoint.neededFromS(store);
+            // Once there is state, no restore reads a segment.
+            return new StateArchive(store).numbers().isEmpty() ? RestorePoint.neededFromS(store) : Long.MAX_VALUE;
         }
 
         @Override

@@ -1,7 +1,7 @@
 package dev.switchyard.server.archive;
 
-import dev.switchyard.core.archive.RelivedControl;
-import dev.switchyard.core.archive.RunTaken;
+import dev.switchyard.conversion.archive.RelivedControl;
+import dev.switchyard.conversion.archive.RunTaken;
 import dev.switchyard.core.block.PackedRun;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.Past;

@@ -19,6 +19,7 @@ import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.core.control.leader.Status;
+import dev.switchyard.core.restore.Reading;
 import dev.switchyard.core.timeline.Hold;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
@@ -332,6 +333,20 @@ public final class ControlPlane implements ClusterLink, InboxLink, ControlClient
     @Override
     public long archivedThroughS(int log) {
         return steward.archived.neededAfterS(log, retention());
+    }
+
+    /** Fails unless this node leads control. */
+    public CompletableFuture<Reading> reading() {
+        ControlReplica local = replica;
+        if (local == null) {
+            throw ControlLeaderHost.notLeader();
+        }
+        return local.reading();
+    }
+
+    /** By hash. */
+    public Map<String, Grant> tokens() {
+        return copy.get().config().tokens();
     }
 
     /** What this node's heartbeats say of the archive. */

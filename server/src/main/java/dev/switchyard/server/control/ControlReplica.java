@@ -5,6 +5,7 @@ import dev.switchyard.core.control.ControlEntry;
 import dev.switchyard.core.control.ControlState;
 import dev.switchyard.core.control.clock.ClusterClock;
 import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.restore.Reading;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.raft.Replica;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs {@link ControlState} on a replica's log, and a {@link ControlLeaderHost} while the replica leads. Its monitor guards both. */
 final class ControlReplica implements ReplicatedMachine {
 
-    private static final String STATE_FILE = "control.state";
+    static final String STATE_FILE = "control.state";
     private static final int TRIM_AFTER_ENTRIES = 1024;
     private static final long TRIM_AFTER_BYTES = 16 * 1024 * 1024;
     private static final Executor IN_A_MOMENT = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
@@ -37,6 +38,7 @@ final class ControlReplica implements ReplicatedMachine {
     private ControlState state;
     private volatile @Nullable ControlLeaderHost term;
     private long trimmedIndex;
+    private long appliedIndex;
     private long untrimmedBytes;
     private boolean leads;
 
@@ -55,6 +57,14 @@ final class ControlReplica implements ReplicatedMachine {
     @Nullable
     ControlLeaderHost term() {
         return term;
+    }
+
+    CompletableFuture<Reading> reading() {
+        return replica.confirmLeading().thenApplyAsync(confirmed -> readingNow());
+    }
+
+    private synchronized Reading readingNow() {
+        return Reading.of(appliedIndex, state);
     }
 
     @Override
@@ -76,6 +86,7 @@ final class ControlReplica implements ReplicatedMachine {
             beginWith(
                     stored == null ? ControlState.founding(charter) : ControlState.restore(charter.settings(), stored));
         }
+        appliedIndex = index;
         trimmedIndex = index;
     }
 
@@ -88,6 +99,7 @@ final class ControlReplica implements ReplicatedMachine {
 
     @Override
     public synchronized void apply(long index, Bytes entry) {
+        appliedIndex = index;
         if (older == null) {
             replay(index, entry);
         } else if (OlderControl.wrote(entry)) {
@@ -162,6 +174,10 @@ final class ControlReplica implements ReplicatedMachine {
     }
 
     private void writeSnapshot(Path folder) throws IOException {
+        writeSnapshot(state, shelf, folder);
+    }
+
+    static void writeSnapshot(ControlState state, ChunkShelf shelf, Path folder) throws IOException {
         Files.write(folder.resolve(STATE_FILE), state.snapshot().copy());
         shelf.keepOnly(state.jars());
         shelf.saveTo(folder);

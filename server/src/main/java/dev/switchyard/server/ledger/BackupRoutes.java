@@ -1,7 +1,7 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.conversion.archive.ClusterCut;
 import dev.switchyard.core.adjustment.BackfillCursor;
-import dev.switchyard.core.archive.ClusterCut;
 import dev.switchyard.core.backfill.WaitingBackfills;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupParser;

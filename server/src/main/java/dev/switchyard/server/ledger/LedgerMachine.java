@@ -10,6 +10,7 @@ import dev.switchyard.core.ledger.ShardReport;
 import dev.switchyard.core.ledger.ShardReportReply;
 import dev.switchyard.core.ledger.ShardReporter;
 import dev.switchyard.core.ledger.table.RowSpace;
+import dev.switchyard.core.restore.Reading;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.DamageException;
 import dev.switchyard.protocol.GroupId;
@@ -82,6 +83,7 @@ final class LedgerMachine implements Salvageable {
     private volatile @Nullable LedgerLeader leader;
     private @Nullable ShardReporter reporter;
     private boolean looking;
+    private long appliedIndex;
     /** The damage that has left the state half changed. It is then out of use until the next restore. */
     private @Nullable String spoiledBy;
     /** A snapshot from this entry on holds no part of a window, as one from the middle of a restore may. */
@@ -118,6 +120,7 @@ final class LedgerMachine implements Salvageable {
     @Override
     public void restore(@Nullable Path snapshot, long index) {
         restore(snapshot, () -> RocksSealedStore.open(folder, snapshot));
+        loop.await(() -> appliedIndex = index);
     }
 
     @Override
@@ -128,7 +131,10 @@ final class LedgerMachine implements Salvageable {
     @Override
     public void restoreDamaged(Path snapshot, long index) {
         restore(snapshot, () -> RocksSealedStore.openDamaged(folder, snapshot));
-        loop.await(() -> noteIfWhole(index));
+        loop.await(() -> {
+            appliedIndex = index;
+            noteIfWhole(index);
+        });
     }
 
     private void noteIfWhole(long index) {
@@ -203,6 +209,7 @@ final class LedgerMachine implements Salvageable {
                 return;
             }
             state().apply(prepared);
+            appliedIndex = index;
             poll();
             // A snapshot would queue behind the windows that are being stored, and hold up other writes meanwhile.
             boolean waits = replica.hasMemberBehind()
@@ -267,6 +274,18 @@ final class LedgerMachine implements Salvageable {
         if (leader != null) {
             loop.execute(this::poll);
         }
+    }
+
+    CompletableFuture<Reading> reading() {
+        return replica.confirmLeading()
+                .thenApplyAsync(
+                        confirmed -> {
+                            if (leader == null) {
+                                throw notLeader();
+                            }
+                            return Reading.of(appliedIndex, group, state().reads(), settings);
+                        },
+                        loop);
     }
 
     boolean leads() {

@@ -1,6 +1,7 @@
 package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.control.cluster.Charter;
+import dev.switchyard.core.restore.Reading;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.raft.Replica;
@@ -68,11 +69,20 @@ public final class LedgerService implements GroupCaller.OwnReplicas {
         return peerPort.callHere(method, body);
     }
 
+    /** Fails unless this node leads the group. */
+    public CompletableFuture<Reading> reading(GroupId group) {
+        return machineOf(group).reading();
+    }
+
     private CompletableFuture<Bytes> ask(GroupId group, Question question) {
+        return machineOf(group).ask(question);
+    }
+
+    private LedgerMachine machineOf(GroupId group) {
         LedgerMachine machine = machines.get(group);
         if (machine == null) {
             throw LedgerMachine.notLeader();
         }
-        return machine.ask(question);
+        return machine;
     }
 }

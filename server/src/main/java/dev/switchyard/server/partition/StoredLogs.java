@@ -3,6 +3,7 @@ package dev.switchyard.server.partition;
 import dev.switchyard.core.backup.IdentityTransfer;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.partition.Checkpoint;
+import dev.switchyard.core.restore.Reading;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.raft.Replica;
@@ -48,6 +49,11 @@ public final class StoredLogs {
                 .exceptionally(doubt -> {
                     throw new RpcException(RpcException.Kind.NOT_LEADER, "this node may not lead the log");
                 });
+    }
+
+    /** Fails unless this node leads the log. */
+    public CompletableFuture<Reading> reading(int log) {
+        return partitions.machine(log).asLeader((state, identities) -> Reading.of(state, identities.size()));
     }
 
     /** As far as this replica has come. */

@@ -19,7 +19,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -29,6 +31,9 @@ import java.util.function.Supplier;
 /** Runs a {@link Cutter} and the expiry on each node that believes that it leads control. Its calls dawdle, so groups move on between them. */
 public final class ArchiveHost {
     private static final int TRIES = 3;
+    /** Nodes keep them for longer. It is short here, so that cuts also meet logs that lack their entries. */
+    private static final long TRIMMED_ENTRIES_STAY_MS = 20_000;
+
     private static final long SLOW_MS = 300;
     private static final long PATIENCE_MS = 2000;
     private static final long UPLOAD_PATIENCE_MS = 8000;
@@ -43,6 +48,9 @@ public final class ArchiveHost {
     private final Map<Long, During> ledgerReadings = new HashMap<>();
 
     private final Consumer<StateCut> slowCuts;
+    /** By replica, how far it had trimmed at some recent moments since it started. */
+    private final Map<Replica<?>, NavigableMap<Long, Long>> trimmed = new HashMap<>();
+
     private boolean hurried;
 
     /** @param slowCuts hears of those during which the groups had time to move on */
@@ -81,7 +89,7 @@ public final class ArchiveHost {
             if (control.isLeading()) {
                 attempt(() -> {
                     Caller caller = new Caller(control.machine, hurried ? 0 : world.oneOf(List.of(0.0, 0.2, 0.6)));
-                    Cutter.Result result = new Cutter(cluster.charter, archive, caller).cut();
+                    Cutter.Result result = new Cutter(cluster.charter, archive, caller, List.of()).cut();
                     world.note(result instanceof Cutter.Made made ? describe(made.cut()) : result.toString());
                     if (result instanceof Cutter.Made made
                             && world.nowMs() - taken(made.cut()).beganMs() > SLOW_MS) {
@@ -148,12 +156,16 @@ public final class ArchiveHost {
 
         @Override
         public Supplier<StoredSnapshot> snapshot(GroupId group, StoredSnapshot base) {
+            // Any replica may have made the base, and that one is asked for the next.
+            Replica<?> any = world.oneOf(cluster.replicasOf(group));
             return upload(group, leader -> {
-                Replica.Snapshot<?> newest = leader.snapshot();
+                var unused = droppedIndex(leader);
+                Replica<?> asked = any.machine.isUp() && world.chance(0.5) ? any : leader;
+                Replica.Snapshot<?> newest = asked.snapshot();
                 // A real upload goes on beside the cuts, which keep the older snapshot meanwhile.
                 return newest == null || (!base.equals(GroupArchive.NO_SNAPSHOT) && world.chance(dawdling / 4))
                         ? base
-                        : archive.of(group).putSnapshot(base, shelf.filesOf(leader, newest));
+                        : archive.of(group).putSnapshot(base, shelf.filesOf(asked, newest));
             });
         }
 
@@ -220,11 +232,23 @@ public final class ArchiveHost {
         return replica instanceof LedgerReplica ledger
                 ? Reading.of(
                         ledger.appliedIndex(), ledger.log.group, ledger.state().reads(), cluster.charter.settings())
-                : Reading.of(((PartitionReplica) replica).state());
+                : Reading.of(((PartitionReplica) replica).state(), 0);
     }
 
-    private static List<Bytes> entriesOf(Replica<?> replica, long first, long last, int maxBytes) {
-        if (first <= replica.trimmedIndex() || last > replica.appliedIndex()) {
+    /** The entries after it can be read. */
+    private long droppedIndex(Replica<?> replica) {
+        NavigableMap<Long, Long> byMs = trimmed.computeIfAbsent(replica, first -> {
+            NavigableMap<Long, Long> fresh = new TreeMap<>();
+            replica.machine.onStart(emptyDisk -> fresh.clear());
+            return fresh;
+        });
+        byMs.headMap(world.nowMs() - TRIMMED_ENTRIES_STAY_MS).clear();
+        byMs.putIfAbsent(world.nowMs(), replica.trimmedIndex());
+        return byMs.firstEntry().getValue();
+    }
+
+    private List<Bytes> entriesOf(Replica<?> replica, long first, long last, int maxBytes) {
+        if (first <= droppedIndex(replica) || last > replica.appliedIndex()) {
             throw ArchiveException.unreachable(replica.machine.name + " lacks those entries of " + replica.log.group);
         }
         List<Bytes> entries = new ArrayList<>();

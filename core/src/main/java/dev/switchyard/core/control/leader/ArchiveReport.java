@@ -4,8 +4,6 @@ import dev.switchyard.core.control.Words;
 import dev.switchyard.core.control.cluster.Archived;
 import dev.switchyard.core.control.cluster.Heartbeat;
 import dev.switchyard.core.ledger.reply.Sealing;
-import dev.switchyard.core.timeline.Hold;
-import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import java.time.Instant;
@@ -27,9 +25,15 @@ final class ArchiveReport {
 
     private final List<Optional<Archived>> byGroup;
     private final Optional<String> problem;
+    private final boolean hasCuts;
 
-    /** @param all with the last heartbeats of nodes that are down */
-    ArchiveReport(@Nullable String url, int logs, List<Heartbeat> all, List<Heartbeat> up) {
+    /**
+     * @param hasCuts whether the cluster archives its state, on which nodes report as control's. Before that they report on its
+     *     history, as the ledger's.
+     * @param all with the last heartbeats of nodes that are down
+     */
+    ArchiveReport(@Nullable String url, int logs, boolean hasCuts, List<Heartbeat> all, List<Heartbeat> up) {
+        this.hasCuts = hasCuts;
         problem = words(up, url)
                 .flatMap(each -> Stream.ofNullable(each.problem()))
                 .findFirst();
@@ -40,7 +44,8 @@ final class ArchiveReport {
                         each -> each,
                         BinaryOperator.maxBy(Comparator.comparingLong(Archived::throughS))));
         byGroup = Stream.concat(
-                        Stream.of(GroupId.LEDGER), IntStream.range(0, logs).mapToObj(GroupId::partition))
+                        Stream.of(hasCuts ? GroupId.CONTROL : GroupId.LEDGER),
+                        IntStream.range(0, logs).mapToObj(GroupId::partition))
                 .map(group -> Optional.ofNullable(furthest.get(group)))
                 .toList();
     }
@@ -50,13 +55,6 @@ final class ArchiveReport {
         return time(byGroup.stream()
                 .mapToLong(each -> each.map(Archived::throughS).orElse(0L))
                 .min());
-    }
-
-    /** For senders: the archive also has every event that got a stored ack before it. */
-    @Nullable
-    Instant acknowledgedThrough(Routing routing) {
-        Instant logged = through();
-        return logged == null ? null : Words.time(Hold.acknowledgedThroughS(logged.getEpochSecond(), routing));
     }
 
     @Nullable
@@ -77,6 +75,11 @@ final class ArchiveReport {
         return timeS.orElse(0) == 0 ? null : Words.time(timeS.getAsLong());
     }
 
+    /** A cut has all that a restore needs, however late the archive began. */
+    Optional<String> beginsTooLate(Sealing sealing, Settings settings) {
+        return hasCuts ? Optional.empty() : beginsTooLate(since(), sealing, settings);
+    }
+
     /** @param since as {@link #since} */
     static Optional<String> beginsTooLate(@Nullable Instant since, Sealing sealing, Settings settings) {
         long neededS = Sealing.firstUnsealedS(Sealing.throughS(sealing.sealedS(), sealing.holds()), settings);
@@ -92,6 +95,10 @@ final class ArchiveReport {
 
         if (problem.isEmpty() && (through == null || nowS - through.getEpochSecond() <= LATE_S)) {
             return Optional.empty();
+        }
+        if (hasCuts && byGroup.get(0).isEmpty()) {
+            return Optional.of("The archive has no whole copy of this cluster yet: " + problem.orElseThrow()
+                    + ". Until `archived_through` shows a time, keep any earlier archive or backup.");
         }
         return Optional.of(
                 "The archive is behind" + problem.map(cause -> ": " + cause).orElse("")

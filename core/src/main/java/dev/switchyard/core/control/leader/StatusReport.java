@@ -111,7 +111,7 @@ public record StatusReport(
                 certainSinceS == 0 ? null : Words.time(certainSinceS),
                 identityWarnings().roomRunsOutAt(),
                 archive().since(),
-                archive().acknowledgedThrough(timeline.routing()),
+                archive().through(),
                 config.versions().stream()
                         .filter(version -> version.stage() != JobVersion.Stage.LOADING)
                         .map(this::version)
@@ -148,7 +148,11 @@ public record StatusReport(
 
     private ArchiveReport archive() {
         return new ArchiveReport(
-                config.retention().archive(), timeline.routing().logs(charter.settings()), census.lastBeats(), beats());
+                config.retention().archive(),
+                timeline.routing().logs(charter.settings()),
+                timeline.routing().clusterVersion() >= ClusterVersion.THIRD,
+                census.lastBeats(),
+                beats());
     }
 
     private List<Heartbeat> beats() {
@@ -184,8 +188,7 @@ public record StatusReport(
         archive().warning(timeline.timeS()).ifPresent(warnings::add);
         if (ledger != null) {
             ledger.openFlaws().forEach(flaw -> warnings.add("Invoices count as incomplete: " + flaw + "."));
-            ArchiveReport.beginsTooLate(archive().since(), ledger.sealing(), charter.settings())
-                    .ifPresent(warnings::add);
+            archive().beginsTooLate(ledger.sealing(), charter.settings()).ifPresent(warnings::add);
         }
         for (String zone : census.complete(roster, nowMs) ? census.silentZones(roster, nowMs) : Set.<String>of()) {
             warnings.add(

@@ -1,5 +1,7 @@
-package dev.switchyard.core.archive;
+package dev.switchyard.conversion.archive;
 
+import dev.switchyard.core.archive.ArchiveException;
+import dev.switchyard.core.archive.ObjectStore;
 import dev.switchyard.core.control.cluster.Tokens;
 import dev.switchyard.protocol.Bytes;
 import java.util.List;
@@ -15,6 +17,10 @@ record Blobs(ObjectStore store, String prefix) {
     /** An object in cold storage is listed, but cannot be read. */
     boolean has(String sha256) {
         return store.list(prefix).contains(sha256);
+    }
+
+    void deleteAll() {
+        store.list(prefix).forEach(name -> store.delete(prefix + name));
     }
 
     Bytes get(String sha256) {

@@ -1,6 +1,8 @@
-package dev.switchyard.core.archive;
+package dev.switchyard.conversion.archive;
 
 import dev.switchyard.core.adjustment.BackfillCursor;
+import dev.switchyard.core.archive.Segment;
+import dev.switchyard.core.archive.SegmentScan;
 import dev.switchyard.core.backup.IdentityTransfer;
 import dev.switchyard.core.block.BlockReader;
 import dev.switchyard.core.block.Fingerprints;

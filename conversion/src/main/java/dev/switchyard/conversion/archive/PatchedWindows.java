@@ -1,4 +1,4 @@
-package dev.switchyard.core.archive;
+package dev.switchyard.conversion.archive;
 
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.control.Recomputes;

@@ -1,11 +1,15 @@
-package dev.switchyard.core.archive;
+package dev.switchyard.conversion.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.archive.ArchiveOwner;
+import dev.switchyard.core.archive.LogPlace;
+import dev.switchyard.core.archive.MemoryStore;
+import dev.switchyard.core.archive.ReadAhead;
+import dev.switchyard.core.archive.SegmentHeader;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
-import dev.switchyard.core.block.IdentityKey;
 import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.Jobs;
 import dev.switchyard.core.control.Turn;
@@ -103,8 +107,7 @@ class BuildTurnsTest {
         SegmentHeader all =
                 new SegmentHeader(0, new LogPlace(0, 0), new LogPlace(LOST_S, 0), 0, 0, List.of(), 1800L, null);
         for (int log = 0; log < SETTINGS.logs(); log++) {
-            new ArchivedLog(store, owner, log)
-                    .segments.create(0, all.encode(), new SegmentWriter(new IdentityKey(1, 2)).finish());
+            store.addEmptySegment(owner, log, all);
         }
         History history = new History(
                 List.of(new Era(LOST_S, timeline.routing(), Map.of("v1", LOST_S), Long.MIN_VALUE)),

@@ -1,7 +1,18 @@
-package dev.switchyard.core.archive;
+package dev.switchyard.conversion.archive;
 
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.BackfillCursor;
+import dev.switchyard.core.archive.ArchiveException;
+import dev.switchyard.core.archive.ArchiveOwner;
+import dev.switchyard.core.archive.ArchivedLog;
+import dev.switchyard.core.archive.BackfillSpan;
+import dev.switchyard.core.archive.LogArchiver;
+import dev.switchyard.core.archive.ObjectStore;
+import dev.switchyard.core.archive.ReadAhead;
+import dev.switchyard.core.archive.Segment;
+import dev.switchyard.core.archive.SegmentHeader;
+import dev.switchyard.core.archive.SegmentScan;
+import dev.switchyard.core.archive.WantedEvents;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.Era;

@@ -1,5 +1,8 @@
-package dev.switchyard.core.archive;
+package dev.switchyard.conversion.archive;
 
+import dev.switchyard.core.archive.ArchiveOwner;
+import dev.switchyard.core.archive.ObjectStore;
+import dev.switchyard.core.archive.Series;
 import dev.switchyard.core.backup.KeptWindows;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
@@ -68,6 +71,16 @@ public final class ArchivedHistory {
         return LongStream.iterate(cuts.newest().orElse(-1), number -> number >= oldest, number -> number - 1)
                 .filter(number -> new Decoder(cuts.head(number).header).getVarint() <= logsThroughS)
                 .findFirst();
+    }
+
+    /** For an archive whose state has taken the place of all this. The cuts go first, so that no restore begins on what is left. */
+    public void delete() {
+        for (Series series : List.of(cuts, pages)) {
+            long newest = series.newest().orElse(-1);
+            LongStream.rangeClosed(series.oldest().orElse(0), newest).forEach(series::delete);
+        }
+        frames.deleteAll();
+        jars.deleteAll();
     }
 
     public Bytes jar(String sha256) {

@@ -1,4 +1,4 @@
-package dev.switchyard.core.archive;
+package dev.switchyard.conversion.archive;
 
 import static dev.switchyard.core.partition.WrittenLog.FIRST_S;
 import static dev.switchyard.core.partition.WrittenLog.SETTINGS;
@@ -8,6 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.switchyard.core.adjustment.BackfillCursor;
+import dev.switchyard.core.archive.ArchiveException;
+import dev.switchyard.core.archive.ArchiveOwner;
+import dev.switchyard.core.archive.ArchivedLog;
+import dev.switchyard.core.archive.LogArchiver;
+import dev.switchyard.core.archive.MemoryStore;
+import dev.switchyard.core.archive.ReadAhead;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.backup.History;
@@ -351,7 +357,9 @@ class RelivingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "the epochs of a restore must fit one entry", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "without state, the epochs of a restore must fit one entry",
+            withExceptions = AssertionError.class)
     void thousandsOfBuildsWithDifferentLevelsCanBeRestored() {
         RestorePoint point = withBuilds(4000, IntStream::of);
 

@@ -1,4 +1,4 @@
-package dev.switchyard.core.archive;
+package dev.switchyard.conversion.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.switchyard.core.archive;
+package dev.switchyard.conversion.archive;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;

@@ -1,5 +1,6 @@
-package dev.switchyard.core.archive;
+package dev.switchyard.conversion.archive;
 
+import dev.switchyard.core.archive.ArchiveException;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.control.Command;

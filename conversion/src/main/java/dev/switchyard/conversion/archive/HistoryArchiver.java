@@ -1,5 +1,10 @@
-package dev.switchyard.core.archive;
+package dev.switchyard.conversion.archive;
 
+import dev.switchyard.core.archive.ArchiveException;
+import dev.switchyard.core.archive.ArchiveOwner;
+import dev.switchyard.core.archive.ArchivedLog;
+import dev.switchyard.core.archive.LogArchiver;
+import dev.switchyard.core.archive.ObjectStore;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
 import dev.switchyard.core.backup.KeptWindows;

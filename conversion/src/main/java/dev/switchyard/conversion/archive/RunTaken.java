@@ -1,4 +1,4 @@
-package dev.switchyard.core.archive;
+package dev.switchyard.conversion.archive;
 
 import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
