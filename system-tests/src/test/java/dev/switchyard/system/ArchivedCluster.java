@@ -73,7 +73,8 @@ abstract class ArchivedCluster {
         Settings settings = new Settings(List.of(SMALL_S, largeS), latenessS, 1, 1, 4, 2, 1, shards);
         cluster = TestCluster.atVersion(clusterVersion, settings, Retention.defaults(settings))
                 .start();
-        beganS = Window.containing(SMALL_S, nowS()).startS();
+        assertThat(cluster.status().clusterVersion()).isEqualTo(clusterVersion);
+ beganS = Window.containing(SMALL_S, nowS()).startS();
     }
 
     private Path archive() throws IOException {

@@ -66,7 +66,7 @@ class LostArchivesTest {
                     "triple",
                     "--tenant",
                     "acme");
-            assertThat(new Biller(third).invoice("acme", old)).endsWith("/ calls 21 3300");
+            assertThat(third.api().usage("acme", LARGE_S, Biller.start(old), Biller.end(old)).adjustedTotals()).singleElement().satisfies(total -> assertThat(total.sum()).isEqualByComparingTo("3300"));
 
             Files.move(folder.resolve("first"), folder.resolve("elsewhere"));
             assertThat(third.run(list).exits(1).stderr()).contains("no longer in " + folder.resolve("first"));
@@ -86,7 +86,7 @@ class LostArchivesTest {
                     () -> !filesIn(archive.resolve("frames")).isEmpty());
             assertThat(archive.resolve("state")).doesNotExist();
 
-            cluster.done("upgrade", "finalize");
+            cluster.upgrade();
 
             TestCluster.await(
                     "the old history and the first cut have expired",

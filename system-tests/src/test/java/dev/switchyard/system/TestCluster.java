@@ -1,5 +1,7 @@
 package dev.switchyard.system;
 
+import dev.switchyard.protocol.ClusterVersion;
+import dev.switchyard.protocol.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -90,7 +92,7 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, T
     public static TestCluster atVersion(int clusterVersion, Settings settings, Retention retention) {
         int format = Charter.formatOf(clusterVersion);
         return new TestCluster(
-                3, port -> new ClusterSpec(3, port, settings, retention, false, false, FirstJob.STOCK, format));
+                3, port -> new ClusterSpec(3, port, settings, retention, false, false, FirstJob.STOCK, format)).withJavaOptions("-D" + Release.NEWEST_VERSION_PROPERTY + "=" + clusterVersion);
     }
 
     public static TestCluster awaitingRestore(int nodes, Settings settings) {
@@ -127,12 +129,25 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, T
         assertThat(tar.onExit().join().exitValue()).as(output).isZero();
     }
 
-    private TestCluster startIn(Path dir) {
+    /** Takes one from {@link #atVersion} to the newest version. */
+    public void upgrade() {
+        local.killAll();
+        javaOptions.removeIf(option -> option.contains(Release.NEWEST_VERSION_PROPERTY));
+        local = opened(local.dir());
+        local.up();
+        await("the upgrade is finalized", () -> run("upgrade", "finalize").exitCode() == 0 && status().clusterVersion() == ClusterVersion.NEWEST);
+    }
+
+    private LocalCluster opened(Path dir) {
         List<String> options = List.copyOf(javaOptions);
-        local = LocalCluster.open(dir)
+        return LocalCluster.open(dir)
                 .withJavaOptions(node -> Stream.concat(Stream.of(ClusterSpec.mixedTraffic(node)), options.stream())
                         .toList());
-        Runtime.getRuntime().addShutdownHook(cleanup);
+        }
+
+ private TestCluster startIn(Path dir) {
+ local = opened(dir);
+ Runtime.getRuntime().addShutdownHook(cleanup);
         try {
             if (local.founded()) {
                 // No machine can vouch for how long the archive has lain.
