@@ -131,11 +131,11 @@ def restore():
         restored_s = time.time() - began_s
         while True:
             with contextlib.suppress(OSError):
-                if "unknown" not in heir.probe("new").replace('"unknown":0', ""):
+                if '"status":"unknown"' not in heir.probe("new"):
                     break
         accepted_s = time.time() - began_s
         verdicts = heir.probe("old")
-        exact = heir.invoices(noted["span"]) == noted["invoices"] and '"duplicate":100' in verdicts
+        exact = heir.invoices(noted["span"]) == noted["invoices"] and verdicts.count('"status":"duplicate"') == 100
         print(f"began at {datetime.fromtimestamp(began_s, timezone.utc):%T.%f}; {heir.identities():,.0f} identities of {noted['identities']:,.0f};",
               f"{noted['invoices'][0]} rows {'exact' if exact else 'WRONG ' + verdicts[:200]}; the command took {restored_s:.1f} s;",
               f"events accepted after {accepted_s:.1f} s")
@@ -146,6 +146,8 @@ def cost(kind, rate, warm_s, measured_s):
     with store(kind) as url, Cluster(*(["--archive", url] if url else [])) as cluster:
         load = subprocess.Popen([SY, "load", "--dir", cluster.dir, *LOAD, "--rate", rate, "--for", f"{int(warm_s) + int(measured_s) + 1}s",
                                  "--json"], stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True)
+        while not cluster.identities():
+            time.sleep(0.2)
         time.sleep(int(warm_s))
         before, identities, began_s, lags = cluster.cpu_s(), cluster.identities(), time.time(), []
         while time.time() < began_s + int(measured_s):
