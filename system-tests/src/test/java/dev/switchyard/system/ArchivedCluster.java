@@ -74,7 +74,7 @@ abstract class ArchivedCluster {
         cluster = TestCluster.atVersion(clusterVersion, settings, Retention.defaults(settings))
                 .start();
         assertThat(cluster.status().clusterVersion()).isEqualTo(clusterVersion);
- beganS = Window.containing(SMALL_S, nowS()).startS();
+        beganS = Window.containing(SMALL_S, nowS()).startS();
     }
 
     private Path archive() throws IOException {

@@ -66,7 +66,11 @@ class LostArchivesTest {
                     "triple",
                     "--tenant",
                     "acme");
-            assertThat(third.api().usage("acme", LARGE_S, Biller.start(old), Biller.end(old)).adjustedTotals()).singleElement().satisfies(total -> assertThat(total.sum()).isEqualByComparingTo("3300"));
+            assertThat(third.api()
+                            .usage("acme", LARGE_S, Biller.start(old), Biller.end(old))
+                            .adjustedTotals())
+                    .singleElement()
+                    .satisfies(total -> assertThat(total.sum()).isEqualByComparingTo("3300"));
 
             Files.move(folder.resolve("first"), folder.resolve("elsewhere"));
             assertThat(third.run(list).exits(1).stderr()).contains("no longer in " + folder.resolve("first"));

@@ -1,7 +1,5 @@
 package dev.switchyard.system;
 
-import dev.switchyard.protocol.ClusterVersion;
-import dev.switchyard.protocol.Release;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,6 +16,8 @@ import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.job.Job;
+import dev.switchyard.protocol.ClusterVersion;
+import dev.switchyard.protocol.Release;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.storage.Folders;
 import java.io.IOException;
@@ -92,7 +92,8 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, T
     public static TestCluster atVersion(int clusterVersion, Settings settings, Retention retention) {
         int format = Charter.formatOf(clusterVersion);
         return new TestCluster(
-                3, port -> new ClusterSpec(3, port, settings, retention, false, false, FirstJob.STOCK, format)).withJavaOptions("-D" + Release.NEWEST_VERSION_PROPERTY + "=" + clusterVersion);
+                        3, port -> new ClusterSpec(3, port, settings, retention, false, false, FirstJob.STOCK, format))
+                .withJavaOptions("-D" + Release.NEWEST_VERSION_PROPERTY + "=" + clusterVersion);
     }
 
     public static TestCluster awaitingRestore(int nodes, Settings settings) {
@@ -135,7 +136,9 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, T
         javaOptions.removeIf(option -> option.contains(Release.NEWEST_VERSION_PROPERTY));
         local = opened(local.dir());
         local.up();
-        await("the upgrade is finalized", () -> run("upgrade", "finalize").exitCode() == 0 && status().clusterVersion() == ClusterVersion.NEWEST);
+        await(
+                "the upgrade is finalized",
+                () -> run("upgrade", "finalize").exitCode() == 0 && status().clusterVersion() == ClusterVersion.NEWEST);
     }
 
     private LocalCluster opened(Path dir) {
@@ -143,11 +146,11 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback, T
         return LocalCluster.open(dir)
                 .withJavaOptions(node -> Stream.concat(Stream.of(ClusterSpec.mixedTraffic(node)), options.stream())
                         .toList());
-        }
+    }
 
- private TestCluster startIn(Path dir) {
- local = opened(dir);
- Runtime.getRuntime().addShutdownHook(cleanup);
+    private TestCluster startIn(Path dir) {
+        local = opened(dir);
+        Runtime.getRuntime().addShutdownHook(cleanup);
         try {
             if (local.founded()) {
                 // No machine can vouch for how long the archive has lain.
