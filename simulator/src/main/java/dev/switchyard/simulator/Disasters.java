@@ -70,8 +70,16 @@ final class Disasters {
         Faults faults = current.startTrouble();
         world.runFor(world.between(3_000, 15_000));
         current = world.chance(0.5) ? current.moveAsPlanned(faults) : current.moveAfterLoss(faults);
-        // The backup's windows may expire before the next loss, and still be in the cut that is restored.
-        current.referee.readers().follow(current.referee.ledger().reads());
+        followOnceRestored(current);
+    }
+
+    /** The backup's windows may expire before the next loss, and still be in the cut that is restored. */
+    private static void followOnceRestored(Simulation moved) {
+        if (moved.referee.ledger().reads().restoreProgress().done()) {
+            moved.referee.readers().follow(moved.referee.ledger().reads());
+        } else {
+            moved.client.machine.after(LOOK_EVERY_MS, () -> followOnceRestored(moved));
+        }
     }
 
     private void loseAndRestore() {

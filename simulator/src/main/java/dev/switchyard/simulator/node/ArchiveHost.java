@@ -1,5 +1,7 @@
 package dev.switchyard.simulator.node;
 
+import java.util.HashSet;
+import java.util.Set;
 import dev.switchyard.core.archive.ArchiveException;
 import dev.switchyard.core.restore.Cutter;
 import dev.switchyard.core.restore.GroupArchive;
@@ -50,6 +52,9 @@ public final class ArchiveHost {
     private final Consumer<StateCut> slowCuts;
     /** By replica, how far it had trimmed at some recent moments since it started. */
     private final Map<Replica<?>, NavigableMap<Long, Long>> trimmed = new HashMap<>();
+
+    /** Those whose leaders have lacked a cut's entries. Only a leader's own snapshot is sure to reach to its log. */
+    private final Set<GroupId> outrun = new HashSet<>();
 
     private boolean hurried;
 
@@ -160,7 +165,7 @@ public final class ArchiveHost {
             Replica<?> any = world.oneOf(cluster.replicasOf(group));
             return upload(group, leader -> {
                 var unused = droppedIndex(leader);
-                Replica<?> asked = any.machine.isUp() && world.chance(0.5) ? any : leader;
+                Replica<?> asked = !outrun.contains(group) && any.machine.isUp() && world.chance(0.5) ? any : leader;
                 Replica.Snapshot<?> newest = asked.snapshot();
                 // A real upload goes on beside the cuts, which keep the older snapshot meanwhile.
                 return newest == null || (!base.equals(GroupArchive.NO_SNAPSHOT) && world.chance(dawdling / 4))
@@ -177,8 +182,9 @@ public final class ArchiveHost {
                                 afterIndex,
                                 throughIndex,
                                 (first, last, maxBytes) -> entriesOf(leader, first, last, maxBytes));
-                return true;
-            });
+                outrun.remove(group);
+ return true;
+ });
         }
 
         private <T> Supplier<T> upload(GroupId group, Function<Replica<?>, T> work) {
@@ -249,7 +255,8 @@ public final class ArchiveHost {
 
     private List<Bytes> entriesOf(Replica<?> replica, long first, long last, int maxBytes) {
         if (first <= droppedIndex(replica) || last > replica.appliedIndex()) {
-            throw ArchiveException.unreachable(replica.machine.name + " lacks those entries of " + replica.log.group);
+            outrun.add(replica.log.group);
+ throw ArchiveException.unreachable(replica.machine.name + " lacks those entries of " + replica.log.group);
         }
         List<Bytes> entries = new ArrayList<>();
         for (long index = first, bytes = 0; index <= last && bytes < maxBytes; index++) {
