@@ -1,5 +1,7 @@
 # The events behind a number, and the archive
 
+Since 0.7 a restore [loads state](restore-loads-state.md). The restore that is described here serves only older archives, and its code is in `conversion`.
+
 **The problem.** A dispute or a bug shows weeks later. The log is gone after two hours, and nothing listed its events. When a cluster was lost, 12,835 of 69,020 events could not be billed, though their sender had them.
 One layout must serve three readers: one tenant's list, a replay of some buckets, and a restore.
 

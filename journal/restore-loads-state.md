@@ -79,15 +79,50 @@ The new nodes run as an empty cluster while they download. Then each swaps its d
 | Nodes start again one by one. What keeps an empty replica from voting in a restored group? | A barrier at which all have stopped; another secret | Another secret, made from the charter's. A barrier needs a third mode of running. |
 | The restored cluster needs the lost one's key and settings, but nodes are given the new charter's file | The operator hands out another file; a node asks its peers | It asks, at the port for clients, when it is out of touch. Otherwise a node with a new disk could not rejoin by itself, months later. |
 
-One archive with 7.9M identities, as both writers left it, was restored both ways in turn. Three nodes and the command shared three cores of a machine whose load was between 80 and 165, with a folder as the store.
+### A log that is trimmed while it is uploaded
 
-| | Run 1 | Run 2 | Run 3 |
-| --- | --- | --- | --- |
-| Living through it again | 29.5 s | 35.1 s | 33.6 s |
-| Loading state | 11.7 s | 12.4 s | 15.4 s |
+A replica drops its log right up to each snapshot. For the ledger and control that took the entries since the last cut, so the next cut had to wait for a snapshot's upload: after a change of leader, all of sealed history.
+I first thought that logs were safe, since they keep two hours. Seed 1516 showed otherwise. A first cut needs the entries just after each log's snapshot, and with many logs one of them always trims between the upload and the cut.
 
-These include the command's start. Totals were not checked after these runs, and they say little of large sizes: a restore of an idle cluster also takes seconds.
-The state took 429 MB before any expiry, or 54 bytes an event, beside 326 MB of segments.
+| Option | Against |
+| --- | --- |
+| Trim only what a cut has | Followers must hear of each cut, and a store that is down fills the ledger's disk too. |
+| Keep the last entries in memory | No bound fits both a quiet root and a busy shard. |
+| **Delete trimmed files two minutes later** | Chosen. It needs no message, and costs 2% of a log's disk. After a longer outage, cuts wait for snapshots as before. |
+
+Replicas' files differ, so a group's next snapshot comes from the replica that made the last, leader or not. Otherwise every change of leader would upload a day of identities again. The leader's is taken only if that node has lost the replica, or the entries no longer reach back.
+
+### A store that loses objects
+
+Each cut builds on the one before, so one lost object left all later ones hollow. Now a cut is checked against the store's lists once a minute. Lost entries are uploaded again from the log, and a snapshot reuses only pieces that are listed.
+Meanwhile `archived_through` stands still, and nothing expires. Uploading the present snapshot anew would be quicker, but its pieces would have an index that expiry may be deleting. A changed object is found only by reading it, which `restore --check` does.
+
+### The old archive
+
+A restored cluster reads the lost one's segments up to where its own begin, and never past that log's time in the cut: the lost cluster archived more than was restored, and the resend bills that again.
+
+| Where the list of earlier archives is kept | Against |
+| --- | --- |
+| Nowhere: copy the segments into the new archive | Months of them, on the worst day. |
+| In the ledger's `Loss`, or in control | Each read of the archive would ask a leader, or a stored format would change. |
+| **In the plan, which every node has, and in each cut for the next heir** | Chosen. |
+
+From the third cluster version on, only state and segments are written. The older writer and its restore are frozen in `conversion/archive`, and its objects are deleted once there is a quarter of an hour of cuts.
+Running both until the first cut would have closed a gap at the upgrade, but the frozen writer would then have to know every later kind of epoch.
+
+Two limits of the older restore do not exist here. Control is loaded as a snapshot, so no entry must hold all level definitions. And early events are part of a log's state, so they pass no admission. Archives of 0.5 and 0.6 keep both limits.
+
+## Measurements
+
+[`measure.py`](restore-loads-state/measure.py) fills an archive, kills the cluster, and times `restore` until a new event is accepted. It then compares every row of the export, and resends 100 old events.
+Three nodes share a quiet machine of 32 cores. Windows are 10 s and the log is short, so most identities are in snapshots, as at full size.
+
+| | Identities | Run 1 | Run 2 | Run 3 | CPU of a whole run |
+| --- | --- | --- | --- | --- | --- |
+| 0.6, from a folder | 66M | 75.3 s | 85.0 s | 86.7 s | 249 to 289 s |
+| Loading state, from a folder | 59M | 4.2 s | 5.3 s | 5.4 s | 71 to 85 s |
+
+Every total was exact. Both were meant to have 100M, but the two clusters were filled at once, and held only 1.2M events/s each.
 
 ## How it is checked
 
@@ -118,7 +153,7 @@ So for the last five, the evidence is the argument above and the trial by hand. 
 
 Seeds 31 to 930, on commit 191d304d, checked 47,711 invoices, and three seeds failed. In two, `ReadersGoOn` had never been shown a window that came from a backup. Both pass now that it is.
 The third, like seed 125 in CI, ran out of its 120 s for backfills to become adjustments. I first blamed a held bucket. In 125 it was the model's own pace: steps of 200 bytes of rows take about one event each, a tenth of all runs stall for up to 4 s, and the resend had left 200 events.
-Of the last 100 s, 93 were spent in the model's workers, and with more time every check passed. The limit stays, and that seed is [an open bug](bugs/resent-backfills-are-slow.md).
+Of the last 100 s, 93 were spent in the model's workers, and with more time every check passed. The limit stayed, and [backfills became faster](bugs/resent-backfills-are-slow.md).
 
 ## What was wrong at first
 
@@ -126,3 +161,5 @@ Of the last 100 s, 93 were spent in the model's workers, and with more time ever
 - A cut could be made while the ledger had half of a backup's file, since such a restore opens the cluster to events first, and only control was asked. The restored cluster then knew no owners. Now any group can object.
 - The model's senders began to resend as soon as the new nodes started. A log that is still in the past, on a node with a slow clock, refused one as `too_early`. So `restore` must not end before every log has a tick of the present.
 - The first cutter in the simulator dawdled in every try, and half of the seeds never got a cut. That is how the cost above was found.
+- A replica offered each snapshot once, and a cut needed all groups' offers in one try. With many groups that never happens, so the node that cuts now keeps the newest offer of each.
+- A node that restarted its archiver after a failure reported that the archive reached to time 0, so `archived_through` vanished from `status` during every outage of the store.

@@ -686,6 +686,15 @@ MISTAKES = {
     "restore: a snapshot forgets the loss": [
         ("Losses", "own = in.getList(each -> each.getJson(Loss.class));", "in.getList(each -> each.getJson(Loss.class));"),
     ],
+    "cut: it has a follower's snapshot that is ahead of the leader": [
+        ("Cutter", "part.getSnapshot().getIndex() > part.getIndex()", "false"),
+    ],
+    "archive: a snapshot builds on pieces that the store has lost": [
+        ("GroupArchive", "allMatch(present::contains)", "allMatch(key -> true)"),
+    ],
+    "archive: a restored cluster reads what the lost one logged later": [
+        ("archive/Segment", "header.throughS() < timeS", "true"),
+    ],
     "cut: one is made while the ledger has half a backup": [
         ("restore/Reading", "ledger.inheritedThroughS().isEmpty() ?", "false ?"),
     ],

@@ -19,7 +19,7 @@ import org.objectweb.asm.tree.ClassNode;
 final class NodeClasses {
     /** Not the HTTP API, which {@code openapi.json} describes, nor a worker's pipe, whose two ends are always one build. */
     private static final Pattern COVERED = Pattern.compile(
-            "dev/switchyard/(?!server/(api|http|metrics)/|client/api/|protocol/(En|De)coder)(protocol|transport|core|storage|raft|routing|client|server)/.*");
+            "dev/switchyard/(?!server/(api|http|metrics)/|client/api/|protocol/(En|De)coder)(protocol|transport|core|conversion/archive|storage|raft|routing|client|server)/.*");
 
     static final List<ClassNode> ALL = read();
 
