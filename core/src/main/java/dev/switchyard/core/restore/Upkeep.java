@@ -1,5 +1,6 @@
 package dev.switchyard.core.restore;
 
+import java.util.OptionalLong;
 import dev.switchyard.core.archive.ArchiveException;
 import dev.switchyard.protocol.GroupId;
 import java.util.Optional;
@@ -28,9 +29,11 @@ public record Upkeep(StateArchive archive, Cutter.Groups groups) {
             return Optional.empty();
         }
         try {
-            own.firstGap(part)
-                    .ifPresent(index -> groups.putEntries(new GroupId(part.getGroup()), index - 1, part.getIndex())
-                            .get());
+            OptionalLong gap = own.firstGap(part);
+            if (gap.isPresent()) {
+                var unused = groups.putEntries(new GroupId(part.getGroup()), gap.getAsLong() - 1, part.getIndex())
+                        .get();
+            }
         } catch (ArchiveException trimmedOrUnreachable) {
             // It stays lacking until a later try, or until a snapshot has passed those entries.
         }
