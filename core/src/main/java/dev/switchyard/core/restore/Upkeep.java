@@ -1,9 +1,9 @@
 package dev.switchyard.core.restore;
 
-import java.util.OptionalLong;
 import dev.switchyard.core.archive.ArchiveException;
 import dev.switchyard.protocol.GroupId;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Looks after the cuts that have been made. Each builds on the one before, so an object that the store has lost would leave all later

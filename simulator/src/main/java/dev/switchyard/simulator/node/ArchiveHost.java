@@ -1,7 +1,5 @@
 package dev.switchyard.simulator.node;
 
-import java.util.HashSet;
-import java.util.Set;
 import dev.switchyard.core.archive.ArchiveException;
 import dev.switchyard.core.restore.Cutter;
 import dev.switchyard.core.restore.GroupArchive;
@@ -19,10 +17,12 @@ import dev.switchyard.transport.Futures;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -183,8 +183,8 @@ public final class ArchiveHost {
                                 throughIndex,
                                 (first, last, maxBytes) -> entriesOf(leader, first, last, maxBytes));
                 outrun.remove(group);
- return true;
- });
+                return true;
+            });
         }
 
         private <T> Supplier<T> upload(GroupId group, Function<Replica<?>, T> work) {
@@ -256,7 +256,7 @@ public final class ArchiveHost {
     private List<Bytes> entriesOf(Replica<?> replica, long first, long last, int maxBytes) {
         if (first <= droppedIndex(replica) || last > replica.appliedIndex()) {
             outrun.add(replica.log.group);
- throw ArchiveException.unreachable(replica.machine.name + " lacks those entries of " + replica.log.group);
+            throw ArchiveException.unreachable(replica.machine.name + " lacks those entries of " + replica.log.group);
         }
         List<Bytes> entries = new ArrayList<>();
         for (long index = first, bytes = 0; index <= last && bytes < maxBytes; index++) {
