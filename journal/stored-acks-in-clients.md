@@ -33,6 +33,35 @@ A node without an inbox, or without room, is not reported to `NodeChoice` as fai
 Hedges are earned, one for 20 batches. A slow sender has none when a node freezes, and would wait 5 s for the connection to fall silent, where judged acks wait for an election. So a batch is also sent on if its node has answered nothing for 1 s,
 or for four times the usual 95th percentile if that is more. A plain timeout would be simpler, but under overload or on a slow link it would resend everything.
 
+A reply also says how busy its node's cores are, so the client spares a full node as `load` does over HTTP.
+
+## What each way of sending takes
+
+[`time-interfaces`](stored-acks-in-clients/time-interfaces) runs each against three fresh nodes. Nodes, sender and broker shared five cores of a crowded machine, and each figure is from one run, so only large gaps mean anything.
+The second pair is the later build, in which inboxes store blocks and gather requests into fewer entries. It has all the changes below.
+
+| | First pair: judged | stored | Second pair: judged | stored |
+| --- | --- | --- | --- | --- |
+| HTTP, 500 single events a second: ack median, ms | 8.7 | 1.4 | 10.3 | 7.6 |
+| HTTP, 200,000/s in thousands: median; p99 | 16.5; 88 | 2.2; 18 | 12.6; 42 | 6.9; 26 |
+| HTTP, flat out: million events/s | 0.76 | 1.29 | 1.41 | 0.74 |
+| Java, 500 single events a second: median | 7.6 | 3.3 | 7.6 | 6.0 |
+| Java, 200,000/s in thousands: median; p99 | 11.4; 27 | 1.9; 9 | 10.2; 25 | 5.0; 24 |
+| Java, flat out: million events/s | 2.40 | 2.16 | 2.32 | 1.71 |
+| `send`, 100 events: s | 1.6 | 1.5 | 1.7 | 2.1 |
+| `send`, 2 million: s; the nodes' CPU-s | 4.0; 3.8 | 3.5; 4.7 | 4.1; 4.1 | 4.8; 6.2 |
+| Kafka, a backlog of 2 million: thousand records/s | 367 | 563 | 387 | 385 |
+| Kafka, one record until its offset is committed: median, ms | 270 | 267 | **65** | **61** |
+
+- **The worst gap was Kafka's, with either ack.** Once nothing was in flight, the source began its idle poll of 250 ms, though it had an offset to commit. It now polls briefly until it has committed. What is left is its 100 ms between commits.
+- HTTP's flat-out rates came out both ways round, which shows how noisy the machine was.
+- On three healthy nodes, stored acks gain a few milliseconds and no throughput. The Java client was slower flat out in both pairs. A small `send` is the start of a JVM.
+- A node first checked a client's events twice, and copied them once more than it had to. Ending that made no difference that one pair of runs could show: 1.60 million events/s before, and 1.55 after.
+- At 200,000 bare events/s through the Java client, one run each, a million cost 4.5 CPU-s judged and 5.0 stored, and 174 and 280 MB of disk writes. The network was not measured.
+
+`chaos --acks stored --seed 5 --rate 600 --for 10s`, with every fault and half of its events through the Java client, kept every promise over 289,319 stored acks. That was before inboxes stored blocks.
+A client that asked for stored acks was exact against release 0.6 and a half-upgraded cluster, and began to get them after `upgrade finalize` without a restart.
+
 ## The Kafka source
 
 Its rule is unchanged: an offset is committed once each record before it counts or has a dead letter, and `stored` counts. Each way in which that could lose an event:
