@@ -59,6 +59,20 @@ Real nodes on one busy machine, each on a tmpfs of its own, by [`fill.py`](room-
 
 No window was wrong. While the replicas moved, the ack p99 of 5 s was 18 to 89 ms, as it was before. They were of only 20 MB, so that says little of large ones.
 
+## What a copy costs senders
+
+[`copy.sh`](room-follows-growth/copy.sh) gives four nodes a core each, fills them, and then drains and undrains one at 100,000 events/s. Each step copies logs of 60 to 290 MB. A calm ack p99 is 65 to 80 ms there.
+[`pace.patch`](room-follows-growth/pace.patch) sends a newcomer that can wait 512 KiB at a time, in place of up to 6 MB, and rests twice as long as each request took. It hurries if the log would outrun it.
+
+| Pair | Worst ack p99 of 2 s, at full speed | With the patch | |
+| --- | --- | --- | --- |
+| 1 | 525 ms | 202 | Only the undrain counts, since the drain met a backlog. |
+| 2 | 166, and seven spans over 85 | 182, and three | The steps took 18 s, and 27 with the patch. |
+| 3 | 349 | 1,720 | Other work took the machine just as the patched run's drain began. |
+
+So a copy at full speed adds about 30 ms to the p99, with single spans of 100 to 450 ms more. **The patch is not in.** One clean pair shows too little to make every drain half as long again, and a copy of a snapshot would need the same.
+Separate machines must settle it, since there a copy also fills a link.
+
 ## Wrong guesses
 
 - **That each trade could begin as soon as it was found.** A replica was then copied up to four times, as one improvement led to the next.
