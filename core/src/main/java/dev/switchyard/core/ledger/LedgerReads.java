@@ -354,6 +354,11 @@ public final class LedgerReads {
         return progress.sealedThroughS();
     }
 
+    /** Whether retention has yet to pass any of these windows. */
+    public boolean keepsAll(List<WindowRun> runs) {
+        return runs.stream().allMatch(run -> run.fromS() >= archive.kept().fromS(run.sizeS()));
+    }
+
     /** The position of the newest change. */
     public long position() {
         return book.position();

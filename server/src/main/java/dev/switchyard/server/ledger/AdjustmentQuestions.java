@@ -1,24 +1,30 @@
 package dev.switchyard.server.ledger;
 
+import dev.switchyard.core.Messages;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.adjustment.AdjustmentView;
 import dev.switchyard.core.backup.BackupFormat;
 import dev.switchyard.core.backup.BackupRecord;
+import dev.switchyard.core.ledger.LedgerReads;
 import dev.switchyard.core.ledger.Offer;
 import dev.switchyard.core.ledger.Quick;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
-import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.revision.InvoiceStanding;
 import dev.switchyard.core.revision.Revise;
+import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.Json;
+import dev.switchyard.protocol.Partitioner;
+import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.runtime.Readers;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** How the ledger's leader answers {@link RemoteAdjustments}. Adjustments are all in its root group. */
 final class AdjustmentQuestions {
@@ -43,6 +49,8 @@ final class AdjustmentQuestions {
                 in -> standing(in.getJson(InvoiceStanding.Query.class)),
                 LedgerWire.TENANT_STANDING,
                 in -> standing(LedgerWire.TenantQuery.read(in)),
+                LedgerWire.PERIOD_STANDING,
+                in -> period(LedgerWire.TenantQuery.read(in)),
                 LedgerWire.ADJUSTMENT_FRAMES,
                 in -> frames(in.getVarint(), in.getVarint()));
     }
@@ -58,14 +66,37 @@ final class AdjustmentQuestions {
     }
 
     private static Question standing(LedgerWire.TenantQuery query) {
+        return Question.inTwoParts(reads -> standingLater(query, reads, encoded -> encoded), Readers::prompt)
+                .after(null);
+    }
+
+    private static Question period(LedgerWire.TenantQuery query) {
         return Question.inTwoParts(
                         reads -> {
-                            InvoiceStanding standing = reads.tenantStanding(query.tenant(), query.runs());
-                            AdjustmentView view = reads.adjustments();
-                            return Quick.onlyIf(view.newest() == 0, () -> encode(standing, isAdjusted(query, view)));
+                            long fixedThroughS =
+                                    reads.keepsAll(query.runs()) ? reads.sealedThroughS() : PeriodStanding.NONE_FIXED;
+                            return standingLater(
+                                    query,
+                                    reads,
+                                    encoded -> Messages.bytes(PeriodAnswer.newBuilder()
+                                            .setStanding(Messages.wrap(encoded))
+                                            .setFixedThroughS(fixedThroughS)
+                                            .build()));
                         },
                         Readers::prompt)
                 .after(null);
+    }
+
+    static PeriodStanding decodePeriod(Bytes reply) {
+        PeriodAnswer answer = Messages.parse(PeriodAnswer.parser(), reply);
+        return new PeriodStanding(decodeStanding(Messages.bytes(answer.getStanding())), answer.getFixedThroughS());
+    }
+
+    private static Supplier<Bytes> standingLater(
+            LedgerWire.TenantQuery query, LedgerReads reads, UnaryOperator<Bytes> wrap) {
+        InvoiceStanding standing = reads.tenantStanding(query.tenant(), query.runs());
+        AdjustmentView view = reads.adjustments();
+        return Quick.onlyIf(view.newest() == 0, () -> wrap.apply(encode(standing, isAdjusted(query, view))));
     }
 
     /** Nearly always there is no more to say than whether the windows are sealed, and that takes one byte. */
@@ -85,11 +116,16 @@ final class AdjustmentQuestions {
         return new InvoiceStanding(position, sealed, null, List.of());
     }
 
+    /** It stops at the first, since the reader goes through them all anyway. */
     private static boolean isAdjusted(LedgerWire.TenantQuery query, AdjustmentView view) {
-        return query.adjusted().stream()
-                .map(run -> AdjustmentSpan.of(run, Selection.of(query.tenant()), view.newest())
-                        .withFolds())
-                .anyMatch(span -> !span.firstPage(view).blocks().isEmpty());
+        boolean[] found = {false};
+        for (WindowRun run : query.adjusted()) {
+            view.visitFolded(run.window(0), 0, run.toS(), Partitioner.bucket(query.tenant()), block -> {
+                found[0] |= !RowReader.rowsOf(query.tenant(), block.rows()).isEmpty();
+                return !found[0];
+            });
+        }
+        return found[0];
     }
 
     private static Question tickAfter(long timeS, long waitMs) {

@@ -41,6 +41,9 @@ public interface LedgerClient {
     /** Its position may be 0 if the tenant has no adjustment in the {@code adjusted} windows, which saves asking for them. */
     CompletableFuture<InvoiceStanding> invoiceStanding(String tenant, List<WindowRun> runs, List<WindowRun> adjusted);
 
+    /** Likewise, for a reader that may have copies of sealed windows. It needs the third cluster version. */
+    CompletableFuture<PeriodStanding> periodStanding(String tenant, List<WindowRun> runs, List<WindowRun> adjusted);
+
     /** Empty if no build has ever defined a level. */
     CompletableFuture<Optional<LevelQuery.Answer>> levels(LevelQuery query);
 

@@ -95,7 +95,8 @@ public final class LedgerQuestions {
                             List<Supplier<WindowScan>> rows = reads.shardRowsLater(query.windows(), query.rows());
                             return firstPage(List.of(), rows, query.summed(), query.manyPages());
                         },
-                        threads -> threads.of(query.manyPages()))
+                        threads ->
+                                threads.of(query.manyPages() || query.windows().size() > RowSink.MOST_PROMPT_WINDOWS))
                 .settledIf(reads -> true);
     }
 
@@ -149,7 +150,10 @@ public final class LedgerQuestions {
                                     .toList();
                             return firstPage(owners, rows, query.summed(), query.manyPages());
                         },
-                        wanted.equals(Selection.NONE) ? null : threads -> threads.of(query.manyPages()))
+                        wanted.equals(Selection.NONE)
+                                ? null
+                                : threads ->
+                                        threads.of(query.manyPages() || query.count() > RowSink.MOST_PROMPT_WINDOWS))
                 .after(null)
                 .settledIf(reads -> windows.stream().allMatch(reads::isSealed))
                 .waitingFor(reads -> reads.isFinal(query.first()), query.waitMs());

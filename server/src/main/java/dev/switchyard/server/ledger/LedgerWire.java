@@ -53,6 +53,9 @@ final class LedgerWire {
     static final int ADJUSTMENT_FRAMES = 84;
     static final int INVOICE_STANDING = 90;
     static final int TENANT_STANDING = 171;
+    /** As that, with what a reader of roll-ups must know. It needs the third cluster version. */
+    static final int PERIOD_STANDING = 172;
+
     static final int TICK_AFTER = 95;
     static final int LEVELS = 187;
 

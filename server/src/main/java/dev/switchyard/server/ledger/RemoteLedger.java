@@ -180,6 +180,13 @@ public final class RemoteLedger implements LedgerClient {
                 GroupId.LEDGER, LedgerWire.TENANT_STANDING, query::write, AdjustmentQuestions::decodeStanding);
     }
 
+    @Override
+    public CompletableFuture<PeriodStanding> periodStanding(
+            String tenant, List<WindowRun> runs, List<WindowRun> adjusted) {
+        LedgerWire.TenantQuery query = new LedgerWire.TenantQuery(tenant, runs, adjusted);
+        return calls.call(GroupId.LEDGER, LedgerWire.PERIOD_STANDING, query::write, AdjustmentQuestions::decodePeriod);
+    }
+
     public CompletableFuture<InvoiceStanding> invoiceStanding(InvoiceStanding.Query query) {
         return adjustments().standing(query);
     }

@@ -7,6 +7,9 @@ public interface RowSink {
     /** What one call to the ledger brings. */
     int PAGE_BYTES = 1 << 20;
 
+    /** A read of more windows takes milliseconds, however few its rows are, so it waits apart from the quick ones. */
+    int MOST_PROMPT_WINDOWS = 64;
+
     /** The read has more rows than its sink takes. */
     final class TooLarge extends RuntimeException {
         private static final long serialVersionUID = 1;

@@ -12,6 +12,7 @@ import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.ledger.Tiling;
 import dev.switchyard.server.ledger.WindowRead;
+import dev.switchyard.server.rollup.RollUps;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,11 @@ record AdjustedSumQuery(
             runs.add(new WindowRun(span.sizeS(), fromS, span.toS()));
         }
         return runs.stream().filter(run -> run.count() > 0).toList();
+    }
+
+    @Override
+    public long windowsInLedger(RollUps rollUps) {
+        return tiling.runs().stream().mapToLong(WindowRun::count).sum();
     }
 
     @Override

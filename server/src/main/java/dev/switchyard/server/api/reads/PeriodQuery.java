@@ -9,9 +9,11 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.ledger.Tiling;
 import dev.switchyard.server.ledger.WindowRead;
+import dev.switchyard.server.rollup.RollUps;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,23 @@ record PeriodQuery(Asked asked, Tiling tiling, long undividedS, UsageTotals tota
     @Override
     public Selection rows() {
         return Selection.of(asked.tenant);
+    }
+
+    /** A restated maximum replaces that of its own window and no other. */
+    @Override
+    public List<RollUps.Piece> pieces(WindowRun run, RollUps rollUps) {
+        return rollUps.divide(
+                run, asked.tenant, totals.fixedThroughS(), totals.adjustments().replacedWindows());
+    }
+
+    /** This also has the missing roll-ups fetched, while the read waits for its turn. */
+    @Override
+    public long windowsInLedger(RollUps rollUps) {
+        return runs().stream()
+                .flatMap(run -> rollUps.divide(run, asked.tenant, totals.fixedThroughS(), Set.of()).stream())
+                .filter(piece -> piece.rows() == null)
+                .mapToLong(piece -> piece.run().count())
+                .sum();
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.switchyard.core.spill.RowFiles;
 import dev.switchyard.core.spill.RowSorter;
 import dev.switchyard.core.spill.Source;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.WindowRun;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.ReadLimiter;
@@ -12,21 +13,25 @@ import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Streamed;
 import dev.switchyard.server.ledger.LedgerClient;
+import dev.switchyard.server.ledger.PeriodStanding;
 import dev.switchyard.server.ledger.RowSink;
 import dev.switchyard.server.ledger.Tiling;
 import dev.switchyard.server.ledger.WindowRead;
+import dev.switchyard.server.rollup.RollUps;
 import dev.switchyard.server.runtime.MemoryAccount;
 import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.transport.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,6 +44,9 @@ public final class RowReads implements AutoCloseable {
     private static final int SMALL_READ_BYTES = 3 * RowSink.PAGE_BYTES;
 
     private static final ReadLimiter.Limits LARGE = new ReadLimiter.Limits(3, 2, 256, Duration.ofMinutes(2));
+    /** One tenant's reads of many windows, for each of which the ledger goes to its store. */
+    private static final ReadLimiter.Limits LONG = new ReadLimiter.Limits(4, 3, 20_000, Duration.ofSeconds(5));
+
     private static final Duration ROOM_PATIENCE = Duration.ofSeconds(2);
 
     /** A reply's files count for so small a part of their size, which bounds the disk that replies take. */
@@ -62,6 +70,16 @@ public final class RowReads implements AutoCloseable {
         List<WindowRun> runs();
 
         Selection rows();
+
+        /** One of its runs, divided into what this node has rolled up and what the ledger must be asked for. */
+        default List<RollUps.Piece> pieces(WindowRun run, RollUps rollUps) {
+            return List.of(RollUps.Piece.inLedger(run));
+        }
+
+        /** Its cost, before its turn: how many windows the ledger would have to read now. */
+        default long windowsInLedger(RollUps rollUps) {
+            return runs().stream().mapToLong(WindowRun::count).sum();
+        }
 
         /** Files a block of one of the windows under the groups that the reply needs. */
         void sort(int window, Bytes block, RowSorter sorter);
@@ -105,7 +123,9 @@ public final class RowReads implements AutoCloseable {
     private final ReadServices node;
     private final Readers renderers;
     private final ReadLimiter small;
+    private final ReadLimiter lengthy;
     private final ReadLimiter large;
+    private final RollUps rollUps;
     private final ReadLimiter room;
 
     public RowReads(ReadServices node) {
@@ -120,10 +140,12 @@ public final class RowReads implements AutoCloseable {
         files = node.files();
         MemoryAccount account = node.account();
         long turns = Math.max(3, Math.min(24, account.limitBytes() / SMALL_READ_BYTES));
+        Function<String, Problem> busy =
+                reader -> new Problem(503, "this node's earlier reads still wait for the ledger");
         small = new ReadLimiter(
-                new ReadLimiter.Limits(turns, turns * 2 / 3, 20_000, Duration.ofSeconds(5)),
-                reader -> new Problem(503, "this node's earlier reads still wait for the ledger"),
-                renderers.prompt());
+                new ReadLimiter.Limits(turns, turns * 2 / 3, 20_000, Duration.ofSeconds(5)), busy, renderers.prompt());
+        lengthy = new ReadLimiter(LONG, busy, renderers.prompt());
+        rollUps = new RollUps(ledger, node.settings(), account.limitBytes());
         large = new ReadLimiter(LARGE, reader -> refusal(account, reader, "large reads waiting"), renderers.prompt());
         room = new ReadLimiter(
                 new ReadLimiter.Limits(account.limitBytes(), account.limitBytes() / 2, 64, ROOM_PATIENCE),
@@ -135,6 +157,14 @@ public final class RowReads implements AutoCloseable {
     private static Problem refusal(MemoryAccount account, String reader, String what) {
         account.reachedLimit("Reads with the token '" + reader + "' get 429: there are too many " + what + ".");
         return new Problem(429, "this node has too many " + what + "; ask again, or ask for less");
+    }
+
+    /** The leader's word on a tenant's windows. Before the third cluster version it fixes none, so no roll-up is used. */
+    CompletableFuture<PeriodStanding> standing(String tenant, Tiling tiling) {
+        return node.clusterVersion().getAsInt() >= ClusterVersion.THIRD
+                ? ledger.periodStanding(tenant, tiling.runs(), tiling.adjusted())
+                : ledger.invoiceStanding(tenant, tiling.runs(), tiling.adjusted())
+                        .thenApply(standing -> new PeriodStanding(standing, PeriodStanding.NONE_FIXED));
     }
 
     /** For one try at a reply that adds them to its windows' rows. */
@@ -190,7 +220,9 @@ public final class RowReads implements AutoCloseable {
         if (query.rows().tenant() == null) {
             return inLargeTurn(reader, query, wanted);
         }
-        return inSmallTurn(request, () -> read(reader, query, wanted, RowSink.PAGE_BYTES, renderers.prompt()))
+        boolean isLengthy = query.windowsInLedger(rollUps) > RowSink.MOST_PROMPT_WINDOWS;
+        return (isLengthy ? lengthy : small)
+                .run(reader, () -> read(reader, query, wanted, RowSink.PAGE_BYTES, renderers.of(isLengthy)))
                 .exceptionallyCompose(failure -> Futures.cause(failure) instanceof RowSink.TooLarge
                         ? inLargeTurn(reader, queries.get(), wanted)
                         : CompletableFuture.failedFuture(failure));
@@ -252,17 +284,33 @@ public final class RowReads implements AutoCloseable {
 
     private CompletableFuture<List<WindowRead>> gather(
             Query query, RowSorter sorter, long limitBytes, @Nullable LevelRead changes) {
-        CompletableFuture<List<WindowRead>> all = CompletableFuture.completedFuture(List.of());
-        for (WindowRun run : query.runs()) {
-            all = all.thenCompose(before -> ledger.read(
-                            run.window(0),
-                            Math.toIntExact(run.count()),
-                            query.rows(),
-                            new Sink(query, before.size(), sorter, limitBytes, run.sizeS(), changes))
-                    .thenApply(more ->
-                            Stream.concat(before.stream(), more.stream()).toList()));
+        List<WindowRead> windows = new ArrayList<>();
+        List<RollUps.Piece> pieces = query.runs().stream()
+                .flatMap(run -> query.pieces(run, rollUps).stream())
+                .toList();
+        if (pieces.stream()
+                        .map(RollUps.Piece::rows)
+                        .filter(Objects::nonNull)
+                        .mapToLong(Bytes::length)
+                        .sum()
+                > limitBytes) {
+            return CompletableFuture.failedFuture(new RowSink.TooLarge());
         }
-        return all;
+        return LevelPlan.inTurn(pieces, piece -> {
+                    WindowRun run = piece.run();
+                    Sink sink = new Sink(query, windows.size(), sorter, limitBytes, run.sizeS(), changes);
+                    Bytes rolledUp = piece.rows();
+                    if (rolledUp == null) {
+                        return ledger.read(run.window(0), Math.toIntExact(run.count()), query.rows(), sink)
+                                .thenAccept(windows::addAll);
+                    }
+                    if (!rolledUp.isEmpty()) {
+                        sink.add(0, rolledUp);
+                    }
+                    windows.addAll(piece.heads());
+                    return CompletableFuture.completedFuture(null);
+                })
+                .thenApply(done -> windows);
     }
 
     private CompletableFuture<Response> reply(

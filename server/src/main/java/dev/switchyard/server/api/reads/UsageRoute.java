@@ -16,6 +16,7 @@ import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
 import dev.switchyard.server.ledger.LedgerClient;
 import dev.switchyard.server.ledger.PartlyRestored;
+import dev.switchyard.server.ledger.PeriodStanding;
 import dev.switchyard.server.ledger.Tiling;
 import dev.switchyard.transport.Futures;
 import java.time.DateTimeException;
@@ -135,11 +136,15 @@ public final class UsageRoute {
         Function<Boolean, CompletableFuture<Response>> read =
                 awaits -> (awaits ? awaitBackfills(tenant) : CompletableFuture.completedFuture(true))
                         .thenCompose(recorded -> standing(tenant, tiling))
-                        .thenCompose(standing -> reads.answer(
+                        .thenCompose(said -> reads.answer(
                                 request,
-                                levels(tiling, group, standing),
+                                levels(tiling, group, said.standing()),
                                 () -> query.apply(new UsageTotals(
-                                        group, adjustments(tenant, tiling, standing), standing, awaits))));
+                                        group,
+                                        adjustments(tenant, tiling, said.standing()),
+                                        said.standing(),
+                                        said.fixedThroughS(),
+                                        awaits))));
         // This node's log time only saves a second read: it may be behind the ledger's.
         boolean seemsSealed =
                 !runs.isEmpty() && runs.get(runs.size() - 1).toS() + settings.latenessS() < logTimeS.getAsLong();
@@ -150,12 +155,14 @@ public final class UsageRoute {
     }
 
     /** A bucket can be held with none of its backfills left, so the logs have the last word. */
-    private CompletableFuture<InvoiceStanding> standing(String tenant, Tiling tiling) {
-        return ledger.invoiceStanding(tenant, tiling.runs(), tiling.adjusted())
-                .thenCompose(standing -> standing.awaitsBackfills()
+    private CompletableFuture<PeriodStanding> standing(String tenant, Tiling tiling) {
+        return reads.standing(tenant, tiling)
+                .thenCompose(said -> said.standing().awaitsBackfills()
                         ? ledger.hasBackfillsOf(tenant)
-                                .thenApply(recorded -> recorded ? standing.awaiting(null) : standing)
-                        : CompletableFuture.completedFuture(standing));
+                                .thenApply(recorded -> recorded
+                                        ? new PeriodStanding(said.standing().awaiting(null), said.fixedThroughS())
+                                        : said)
+                        : CompletableFuture.completedFuture(said));
     }
 
     /** Null if the cluster has none. A period's windows are the largest that fit, though the tiling may divide incomplete ones. */

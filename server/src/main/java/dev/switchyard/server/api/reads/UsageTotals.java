@@ -15,8 +15,17 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** One tenant's sum over many windows, in one group of a sorter, and its adjusted sum in the next. */
-record UsageTotals(int group, SpanAdjustments adjustments, InvoiceStanding standing, boolean backfillsAwaited) {
+/**
+ * One tenant's sum over many windows, in one group of a sorter, and its adjusted sum in the next.
+ *
+ * @param fixedThroughS see {@link dev.switchyard.server.ledger.PeriodStanding}
+ */
+record UsageTotals(
+        int group,
+        SpanAdjustments adjustments,
+        InvoiceStanding standing,
+        long fixedThroughS,
+        boolean backfillsAwaited) {
     static final String PENDING = "pending";
 
     record Overall(String status, boolean sealed) {
