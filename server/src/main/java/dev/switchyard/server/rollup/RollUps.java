@@ -30,11 +30,11 @@ import org.jspecify.annotations.Nullable;
  * fetched for later readers, for its own bucket and the neighbours. Any thread may call it.
  */
 public final class RollUps {
-    /** Reading so many buckets of a window costs about four times as much as reading one. */
-    private static final int BUCKETS_A_FETCH = 64;
+    /** Smaller fetches got a twentieth of the ledger while readers who missed them took the rest. See journal/month-reads.md. */
+    private static final int BUCKETS_A_FETCH = 256;
 
     private static final int NARROWING = 4;
-    private static final int FETCHES_AT_ONCE = 2;
+    private static final int FETCHES_AT_ONCE = 4;
     private static final int MOST_WAITING = 4096;
     private static final int MOST_FETCH_BYTES = 8 << 20;
     /** One that was used since stays, and another finds no room. Otherwise readers of more than fits would do nothing but fetch. */
@@ -69,7 +69,7 @@ public final class RollUps {
         this.ledger = ledger;
         this.settings = settings;
         this.limitBytes = limitBytes;
-        fetchBytes = Math.min(MOST_FETCH_BYTES, limitBytes / 8);
+        fetchBytes = Math.min(MOST_FETCH_BYTES, limitBytes / 16);
         ladders = settings.windowsS().stream().collect(Collectors.toMap(sizeS -> sizeS, Ladder::lengthsS));
     }
 

@@ -65,7 +65,7 @@ final class FakeNode implements AutoCloseable {
             files,
             memory.account(MemoryBudget.Use.REPLIES),
             ambiguousKeys,
-            () -> ClusterVersion.SECOND));
+            () -> this.clusterVersion));
     final FeedCursors cursors = new FeedCursors(
             "id", () -> ClusterVersion.NEWEST, () -> CompletableFuture.completedFuture(Optional.empty()));
     final Turnstile turnstile = new Turnstile(64 << 20, () -> Pressure.NONE);
@@ -73,6 +73,8 @@ final class FakeNode implements AutoCloseable {
     final SenderLoops senders = new SenderLoops(0);
 
     volatile boolean stalls;
+    /** As its reads of rows see it. From the third on they use roll-ups. */
+    volatile int clusterVersion = ClusterVersion.SECOND;
 
     FakeNode(HttpLimits limits) {
         answer("seenRevision", 0L);

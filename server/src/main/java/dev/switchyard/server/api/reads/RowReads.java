@@ -30,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -44,8 +43,8 @@ public final class RowReads implements AutoCloseable {
     private static final int SMALL_READ_BYTES = 3 * RowSink.PAGE_BYTES;
 
     private static final ReadLimiter.Limits LARGE = new ReadLimiter.Limits(3, 2, 256, Duration.ofMinutes(2));
-    /** One tenant's reads of many windows, for each of which the ledger goes to its store. */
-    private static final ReadLimiter.Limits LONG = new ReadLimiter.Limits(4, 3, 20_000, Duration.ofSeconds(5));
+    /** For one tenant's reads of many windows, each of which keeps a thread of the ledger's node busy. */
+    private static final int MOST_LENGTHY_TURNS = 5;
 
     private static final Duration ROOM_PATIENCE = Duration.ofSeconds(2);
 
@@ -140,11 +139,8 @@ public final class RowReads implements AutoCloseable {
         files = node.files();
         MemoryAccount account = node.account();
         long turns = Math.max(3, Math.min(24, account.limitBytes() / SMALL_READ_BYTES));
-        Function<String, Problem> busy =
-                reader -> new Problem(503, "this node's earlier reads still wait for the ledger");
-        small = new ReadLimiter(
-                new ReadLimiter.Limits(turns, turns * 2 / 3, 20_000, Duration.ofSeconds(5)), busy, renderers.prompt());
-        lengthy = new ReadLimiter(LONG, busy, renderers.prompt());
+        small = turns(turns, renderers);
+        lengthy = turns(Math.min(turns, MOST_LENGTHY_TURNS), renderers);
         rollUps = new RollUps(ledger, node.settings(), account.limitBytes());
         large = new ReadLimiter(LARGE, reader -> refusal(account, reader, "large reads waiting"), renderers.prompt());
         room = new ReadLimiter(
@@ -152,6 +148,13 @@ public final class RowReads implements AutoCloseable {
                 reader -> refusal(account, reader, "large replies that have not been read"),
                 renderers.prompt());
         account.watch(room::taken);
+    }
+
+    private static ReadLimiter turns(long count, Readers renderers) {
+        return new ReadLimiter(
+                new ReadLimiter.Limits(count, count * 2 / 3, 20_000, Duration.ofSeconds(5)),
+                reader -> new Problem(503, "this node's earlier reads still wait for the ledger"),
+                renderers.prompt());
     }
 
     private static Problem refusal(MemoryAccount account, String reader, String what) {
