@@ -43,6 +43,7 @@ job = ["--meters", folder + "/meters.json"] if levels else []
 load = None
 try:
     run(old + "/switchyard", "up", "--dir", folder + "/old", "--port", port, *job)
+    time.sleep(6)  # Until its worker has committed, no window counts as sealed.
     run(old + "/switchyard", "backup", "--dir", folder + "/old", folder + "/empty")
     run(old + "/switchyard", "down", "--dir", folder + "/old")
     run(*java("Month", folder + "/empty", folder + "/month", tenants, *["levels"] * levels))
