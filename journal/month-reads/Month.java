@@ -40,7 +40,8 @@ public class Month {
             Map<Integer, Bytes> sums = sums(tenants);
             long position = 0;
             for (Window window : windows) {
-                WindowHeader header = new WindowHeader(window, 1, true, window.endS() + 900, 1, ++position, List.of(),
+                WindowHeader header = new WindowHeader(window, 1, true, window.endS() + 900,
+                        era.routing().at(window.startS()).number(), ++position, List.of(),
                         Map.of("v1", List.of("v1-b0")));
                 Map<Integer, Encoder> blocks = new TreeMap<>();
                 sums.forEach((bucket, rows) -> blocks.put(bucket, new Encoder().putRaw(rows)));
