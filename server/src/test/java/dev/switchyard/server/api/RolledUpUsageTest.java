@@ -123,8 +123,9 @@ class RolledUpUsageTest {
             Window hour = new Window(
                     3600, DECEMBER_S + 3600L * (random.nextBoolean() ? 743 - step / 16 : random.nextInt(744)));
             String tenant = TENANTS.get(random.nextInt(TENANTS.size()));
+            long thenS = nowS;
             switch (random.nextInt(8)) {
-                case 0, 1 -> nowS += random.nextInt(random.nextBoolean() ? 200 : 20_000);
+                case 0, 1 -> nowS = thenS + random.nextInt(random.nextBoolean() ? 200 : 20_000);
                 case 2 ->
                     AdjustmentBlock.backfilled(hour, "v1", rows(tenant, random.nextInt(2_000)))
                             .forEach(adjustments::add);
