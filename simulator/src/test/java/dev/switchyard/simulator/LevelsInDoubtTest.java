@@ -50,7 +50,7 @@ class LevelsInDoubtTest {
         rig.moveAsPlanned();
         assertThat(rig.billed(usage(rig.sealed(rig.nextLarge())), LEVEL)).isEqualTo(20);
 
-        rig.loseAndRestore();
+        rig.loseAndRestoreWithEveryLogHeard();
         assertInDoubt(usage(rig.sealed(rig.nextLarge())));
         assertThat(rig.billed(usage(later), LEVEL)).isEqualTo(20);
     }

@@ -71,6 +71,12 @@ final class LevelsRig {
         adopt(simulation.moveAfterLoss(new Faults(simulation)));
     }
 
+    /** A loss may silence some logs, whose windows are then all refused, since they may lack backfills. */
+    void loseAndRestoreWithEveryLogHeard() {
+        simulation.client.machine.after(0, simulation.cluster.silentToBackups::clear);
+        loseAndRestore();
+    }
+
     void moveAsPlanned() {
         adopt(simulation.moveAsPlanned(new Faults(simulation)));
     }
