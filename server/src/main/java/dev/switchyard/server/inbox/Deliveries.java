@@ -17,9 +17,6 @@ import java.util.function.Consumer;
 
 /** Takes an inbox's deliveries to their homes, with one call a round to each leader or relay. It lives on the inbox's loop. */
 public final class Deliveries {
-    /** A frozen leader would otherwise keep a parcel, and so its log's time, long after another is elected. */
-    private static final long PATIENCE_MS = 2000;
-
     /** Whom to call for a log, and how. */
     public record Line(Leaders leaders, Carrier carrier) {}
 
@@ -27,11 +24,13 @@ public final class Deliveries {
 
     private final Line line;
     private final Executor loop;
+    private final Patience patience;
     private final Map<String, List<Gathered>> byAddress = new HashMap<>();
 
     Deliveries(Line line, Executor loop) {
         this.line = line;
         this.loop = loop;
+        patience = new Patience(CompletableFuture.delayedExecutor(Patience.LOOK_MS, TimeUnit.MILLISECONDS, loop));
     }
 
     void add(Delivery delivery, Consumer<Verdicts> reply) {
@@ -57,12 +56,9 @@ public final class Deliveries {
     private void send(String address, List<Gathered> request) {
         List<CompletableFuture<Verdicts>> answers =
                 line.carrier.carry(address, request.stream().map(Gathered::run).toList());
-        Verdicts doubt = Verdicts.of(Verdicts.Outcome.IN_DOUBT);
         for (int i = 0; i < answers.size(); i++) {
-            var unused = answers.get(i)
-                    .exceptionally(failure -> doubt)
-                    .completeOnTimeout(doubt, PATIENCE_MS, TimeUnit.MILLISECONDS)
-                    .thenAcceptAsync(request.get(i).reply, loop);
+            Gathered sent = request.get(i);
+            var unused = patience.await(sent.run.partition(), answers.get(i)).thenAcceptAsync(sent.reply, loop);
         }
     }
 }
