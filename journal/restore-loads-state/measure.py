@@ -112,7 +112,8 @@ def make(events, rate, *options):
             "--archive", url, "--windows", "10s", "--lateness", "10s", "--max-future", "5s", *options) as lost:
         first_s = time.time() // 10 * 10
         lost.probe("old")
-        sy("load", "--dir", lost.dir, *LOAD, "--rate", rate, "--for", f"{int(float(events) / float(rate))}s")
+        while (lacking := float(events) - lost.identities()) > 0:  # The cluster may not hold that rate.
+            sy("load", "--dir", lost.dir, *LOAD, "--rate", rate, "--for", f"{int(1.05 * lacking / float(rate)) + 2}s")
         span = [iso(first_s), iso(time.time() // 10 * 10 + 10)]
         noted = {"span": span, "invoices": lost.invoices(span), "identities": lost.identities()}
         until_s = time.time() + int(os.environ.get("SETTLE_S", 0))
