@@ -123,6 +123,18 @@ Three nodes share a quiet machine of 32 cores. Windows are 10 s and the log is s
 | Loading state, from a folder | 59M | 4.2 s | 5.3 s | 5.4 s | 71 to 85 s |
 
 Every total was exact. Both were meant to have 100M, but the two clusters were filled at once, and held only 1.2M events/s each.
+In proportion, 100M take at most 9 s, where the aim was 15. About 2 s of a run are the nodes' second start, which does not grow. A restore of many machines, or of a large archive from S3, has not been timed.
+
+Archiving has been measured only once, at 190,000 events/s on six crowded cores, for 20 s after 30 s of load. In CPU-seconds for a million events:
+
+| | Slicing segments | Uploading state | The compilers | All of the nodes and workers | Lag, typical and worst |
+| --- | --- | --- | --- | --- | --- |
+| No archive | | | 1.02 | 5.20 | |
+| A folder | 0.52 | 0.18 | 2.21 | 9.20 | 5.7 s, 7.7 s |
+
+The archive's own threads add 17% to what the nodes use without their compilers, and slicing is three quarters of that. So the aim of 15% is not shown to be met, and slicing is where to look.
+The totals differ by far more. The code was still being compiled, and 2.3 of the 9.20 are in small or ended threads, against 0.7 without an archive. That needs a longer run on a quiet machine, at 2M/s: `measure.py cost`.
+The lag is the 4 s between cuts, and the 3 s by which `archived_through` stays before an inbox's acks.
 
 ## How it is checked
 
@@ -154,6 +166,19 @@ So for the last five, the evidence is the argument above and the trial by hand. 
 Seeds 31 to 930, on commit 191d304d, checked 47,711 invoices, and three seeds failed. In two, `ReadersGoOn` had never been shown a window that came from a backup. Both pass now that it is.
 The third, like seed 125 in CI, ran out of its 120 s for backfills to become adjustments. I first blamed a held bucket. In 125 it was the model's own pace: steps of 200 bytes of rows take about one event each, a tenth of all runs stall for up to 4 s, and the resend had left 200 events.
 Of the last 100 s, 93 were spent in the model's workers, and with more time every check passed. The limit stayed, and [backfills became faster](bugs/resent-backfills-are-slow.md).
+
+Seeds 1,000 to 2,499 ran before trimmed entries were kept, and 3,000 to 3,499 after. Eleven of those 2,000 failed:
+
+| Seeds | What | Since then |
+| --- | --- | --- |
+| 1390, 2015, 2086, 2107, 3422 | The checker had never been shown a backup's window, which expired before the loss and was still in the cut. | It reads the feed as soon as the backup is whole. |
+| 1516 | Trims outran every first cut. | Trimmed entries stay, as above. |
+| 3487 | The model kept asking followers whose snapshots were too old, which nodes do not. | It asks the leader then. |
+| 1763, 2254 | Resent backfills were slow. | They are gathered. |
+| 2361 | It took 42 s of CPU. | Not looked into. |
+| 2338 | A level that no rule allows, after overlapping restatements and before any loss. | Not understood. |
+
+Each change shifts every seed, so those seeds no longer show whether it worked. The aim of 20,000 seeds on one commit has not been met.
 
 ## What was wrong at first
 
