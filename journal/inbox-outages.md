@@ -72,5 +72,10 @@ It goes unnoticed if every node that knew more has restarted, or stays away unti
 | The same at once, and so an inbox too | 2 got 503, and all others 202 | 3.5 s at first, then 71 ms | 136 MiB, which is everything |
 | Those two disks fill up to the last MiB | all 202 | 2.1 s at first, then 154 ms | 62 MiB |
 | Memory holds 150,000 identities | all 202 | 80 ms | 10 MiB |
+| One disk is frozen, for one minute | all 202, also on that node | 181 ms | 11 MiB |
 
 Every total was exact, and the backlog was gone within 30 s of the fault's end. With a third of the logs down, sifting left about a third of the growth.
+In the first two runs, a few of `load`'s events waited for up to 142 s. By its code, those are resends of late events that had since become too late, which only their home can answer.
+
+`Pace` has unit tests, but no run here has overloaded the logs: on three local nodes at 1.5M events/s the generator gave out first, and no event was a second undelivered.
+`chaos --acks stored --seed 4` kept every promise with all of this, through every fault and 318,951 stored acks. Without the three seconds in `archived_through`, `chaos --lose-cluster --acks stored` lost 24 of 4,403 events.

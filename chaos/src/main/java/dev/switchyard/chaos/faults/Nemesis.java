@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -92,7 +93,23 @@ public final class Nemesis {
                         new Entry.Surprise(history.since(beginUs), 0, "the replicas did not catch up after " + what));
                 return;
             }
+            if (doubtsItsDisks()) {
+                history.add(new Entry.Surprise(
+                        history.since(beginUs), 0, "the cluster says that it has lost entries, after " + what));
+                return;
+            }
         }
+    }
+
+    /** No fault here takes two disks of a group back, so nothing may be given up. */
+    private boolean doubtsItsDisks() throws InterruptedException {
+        AtomicBoolean doubts = new AtomicBoolean();
+        await(status -> {
+            doubts.set(
+                    status.warnings().stream().anyMatch(warning -> warning.contains("was given an old or empty disk")));
+            return true;
+        });
+        return doubts.get();
     }
 
     /** Takes one node at a time to this release, back and forward again, each by a stop or a kill, and then finalizes. */
