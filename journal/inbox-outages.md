@@ -47,6 +47,9 @@ The usual acks just queued. There were two causes: the only limit was on bytes, 
 
 An inbox now stores nothing while its median home is 4 s behind and has not gained in five ticks (`Pace`). Requests then take the usual path, with its queues. The median spares a few homes that are down, and the trend spares a catch-up after an outage.
 
+The median alone was not enough. Twelve machines that were pushed 20% past their limit then filled no disk, and recovered within two minutes with every total exact. But windows were 100 s late, and the rate fell from 2.4M/s to between 0.9M and 2.3M.
+It began with one slow home, whose backlog was read back from the disk in whole bundles, at 7% to 14% of every machine. So an inbox also stops for one home that is 10 s behind, and moves, but more slowly than time. That rule has not run under real overload yet.
+
 A wrong guess: homes that wait for a lost inbox could be told by being more than 10 s ahead of the common floor, where deliveries stop. But a held log answers `unknown` from `max-future` on, which was 5 s in the system test, so every healthy inbox stopped storing.
 The sign is now that the common floor stands still. Under overload it creeps.
 
@@ -77,5 +80,5 @@ It goes unnoticed if every node that knew more has restarted, or stays away unti
 Every total was exact, and the backlog was gone within 30 s of the fault's end. With a third of the logs down, sifting left about a third of the growth.
 In the first two runs, a few of `load`'s events waited for up to 142 s. By its code, those are resends of late events that had since become too late, which only their home can answer.
 
-`Pace` has unit tests, but no run here has overloaded the logs: on three local nodes at 1.5M events/s the generator gave out first, and no event was a second undelivered.
+No run on one machine has overloaded the logs: on three local nodes at 1.5M events/s the generator gave out first, and no event was a second undelivered.
 `chaos --acks stored --seed 4` kept every promise with all of this, through every fault and 318,951 stored acks. Without the three seconds in `archived_through`, `chaos --lose-cluster --acks stored` lost 24 of 4,403 events.

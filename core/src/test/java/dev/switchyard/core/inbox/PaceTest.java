@@ -32,6 +32,31 @@ class PaceTest {
     }
 
     @Test
+    void oneHomeThatKeepsLosingGroundOverrunsIt() {
+        int ticks = 0;
+        while (ticks < 100 && !isOverrunWithOneAt(1002 + ticks * 4 / 5)) {
+            ticks++;
+        }
+
+        assertThat(ticks).isBetween(40, 50);
+    }
+
+    @Test
+    void oneHomeMayGoDownComeBackSlowlyAndCatchUp() {
+        long floorS = 1002;
+        for (int tick = 0; floorS <= timeS + 2; tick++) {
+            assertThat(isOverrunWithOneAt(floorS)).as("at tick %d", tick).isFalse();
+            floorS += tick < 20 ? 1 : tick < 320 ? 0 : tick < 324 ? tick % 2 : 3;
+        }
+        assertThat(timeS).isGreaterThan(1400);
+    }
+
+    private boolean isOverrunWithOneAt(long floorS) {
+        Floors own = Floors.naming(timeS + 2, Map.of(2, floorS));
+        return isOverrun(own, own);
+    }
+
+    @Test
     void itStoresWhileALostInboxHoldsEveryLogAndWhileTheyCatchUp() {
         for (int i = 0; i < 300; i++) {
             assertThat(isOverrun(Floors.all(Math.min(timeS + 2, 1006)), Floors.all(1002)))
