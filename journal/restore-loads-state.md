@@ -167,7 +167,7 @@ Seeds 31 to 930, on commit 191d304d, checked 47,711 invoices, and three seeds fa
 The third, like seed 125 in CI, ran out of its 120 s for backfills to become adjustments. I first blamed a held bucket. In 125 it was the model's own pace: steps of 200 bytes of rows take about one event each, a tenth of all runs stall for up to 4 s, and the resend had left 200 events.
 Of the last 100 s, 93 were spent in the model's workers, and with more time every check passed. The limit stayed, and [backfills became faster](bugs/resent-backfills-are-slow.md).
 
-Seeds 1,000 to 2,499 ran before trimmed entries were kept, and 3,000 to 3,499 after. Eleven of those 2,000 failed:
+Seeds 1,000 to 2,749 ran before trimmed entries were kept, and 3,000 to 3,499 after. Eleven of those 2,250 failed:
 
 | Seeds | What | Since then |
 | --- | --- | --- |
