@@ -123,17 +123,23 @@ Three nodes share a quiet machine of 32 cores. Windows are 10 s and the log is s
 | Loading state, from a folder | 59M | 4.2 s | 5.3 s | 5.4 s | 71 to 85 s |
 
 Every total was exact. Both were meant to have 100M, but the two clusters were filled at once, and held only 1.2M events/s each.
-In proportion, 100M take at most 9 s, where the aim was 15. About 2 s of a run are the nodes' second start, which does not grow. A restore of many machines, or of a large archive from S3, has not been timed.
+In proportion, 100M take at most 9 s, where the aim was 15. About 2 s of a run are the nodes' second start, which does not grow. A log whose events are all still entries must replay them, and that has not been timed.
 
-Archiving has been measured only once, at 190,000 events/s on six crowded cores, for 20 s after 30 s of load. In CPU-seconds for a million events:
+**On twelve machines** of 4 cores, with MinIO on four others, 495M identities took 29.6 s until an event was accepted, in one run. The aim was a minute. The export's 160,012 rows were identical.
+The nodes fetched 16.8 GB in about 15 s, and were 65 to 80% idle meanwhile, so the store or the network set that pace. While the cluster was filled at 1M events/s, `archived_through` lagged by 6 s, and 8 at most.
+
+By calculation, a day at 2M/s is 5.9 TB of identities for three replicas, and about 2 TB of log. At the 90 MB/s that each machine got, 24 fetch that in an hour, if the store grows with them. From those four servers it would take two. Replaying two hours of log comes on top.
+
+Archiving has been measured only once, at 170,000 to 190,000 events/s on six crowded cores, for 20 s after 30 s of load. In CPU-seconds for a million events:
 
 | | Slicing segments | Uploading state | The compilers | All of the nodes and workers | Lag, typical and worst |
 | --- | --- | --- | --- | --- | --- |
 | No archive | | | 1.02 | 5.20 | |
 | A folder | 0.52 | 0.18 | 2.21 | 9.20 | 5.7 s, 7.7 s |
+| MinIO | 1.28 | 0.18 | 1.17 | 6.10 | 6.0 s, 8.3 s |
 
-The archive's own threads add 17% to what the nodes use without their compilers, and slicing is three quarters of that. So the aim of 15% is not shown to be met, and slicing is where to look.
-The totals differ by far more. The code was still being compiled, and 2.3 of the 9.20 are in small or ended threads, against 0.7 without an archive. That needs a longer run on a quiet machine, at 2M/s: `measure.py cost`.
+The archive's own threads add 17% with a folder and 35% with MinIO to what the nodes use without their compilers, and slicing is most of that. So the aim of 15% is not shown to be met, and slicing is where to look.
+The totals disagree with each other. The code was still being compiled, and 2.3 of the 9.20 are in small or ended threads, against 0.7 without an archive. That needs a longer run on a quiet machine, at 2M/s: `measure.py cost`.
 The lag is the 4 s between cuts, and the 3 s by which `archived_through` stays before an inbox's acks.
 
 ## How it is checked
