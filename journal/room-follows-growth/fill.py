@@ -6,6 +6,7 @@ Each disk is a tmpfs, so run it in a mount namespace: unshare -m fill.py SWITCHY
   memory    the same, with memory for 4 and 8 million identities
   stuck     three nodes, of which one has a small disk; the operator then shortens --remember
   trimmed   the same, with a log so short that the identities are in snapshots
+RATE sets the events a second, and WAIT_S how long the operator takes. Past 200, the full replica needs a snapshot.
 """
 import datetime
 import json
@@ -112,7 +113,7 @@ try:
         watch(stops_ingest, 600)
     else:
         watch(lambda now: not now["caught_up"] and now["nodes"][0]["disk_low"], 400)
-        watch(lambda now: False, 10)
+        watch(lambda now: False, int(os.environ.get("WAIT_S", "10")))
         print(run("retention", "--remember", "10s").splitlines()[0])
         print("came back:", watch(lambda now: now["caught_up"] and not now["nodes"][0]["disk_low"], 60))
 finally:
