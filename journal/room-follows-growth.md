@@ -85,4 +85,6 @@ Separate machines must settle it, since there a copy also fills a link.
 - Until the replicas have moved, the forecast is of the fullest node as it is, and so early.
 - A swap needs room for both copies for a while. In a cluster that is nearly full when its load shifts, little can be done.
 - A machine with a large disk gets more logs, and their CPU with them.
+- A full replica that has fallen behind its leader's log needs a snapshot, and the leader makes a smaller one only at its next trim, three minutes or more later. In one such run of `trimmed` it was not back a minute after the shorter span.
+  That run was overloaded, and lists of late events took a third of its disk. Whether it would have come back was not seen.
 - After a split, files that both logs link count twice, until they expire.

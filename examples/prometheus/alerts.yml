@@ -146,7 +146,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: "At the present rate, {{ $labels.instance }} has no room for identities in {{ $value | humanizeDuration }}. New events then get 429."
+          summary: "At the present rate, {{ $labels.instance }} has no room for its logs or identities in {{ $value | humanizeDuration }}. New events then get 429."
           action: "Add nodes, or shorten the span with switchyard retention --remember. Leave room for the replicas of a machine that fails."
       - alert: SwitchyardNoRoomForIdentities
         expr: switchyard_identity_room_seconds == 0
