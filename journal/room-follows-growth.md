@@ -28,9 +28,10 @@ The **horizon** is when the cluster as a whole is full, or else has stopped grow
 A straight line through each node's free space was the other way. It cannot say what a move would change, and cries wolf before expiry has begun.
 
 - **Early, but not at once.** A copy is cheapest while replicas are small. But any benchmark, kept up for a day, would fill its disks. So nothing moves until a node has used a tenth of its room.
-- **Rates are averaged** over an eighth of the time that is left, and a replica stays away from a node that it left for a quarter of that time, or ten minutes.
+- **Rates are averaged** over an eighth of the time that is left, or up to two minutes if that is more, and a replica stays away from a node that it left for a quarter of that time, or ten minutes.
 - **The plan is made first, and only its net moves are copied.** It lives in control's leader alone, and the next one makes its own.
-- **Evening out by count gives way.** It moves no log to a node that would then be pressed, and none off a node that holds only its share.
+- **Two minutes lie between plans,** unless a node is over 95% full.
+- **Evening out by count gives way.** It moves no log to a node that would then be pressed. Once the mean fill is over 60%, it moves logs only while some node has none.
 - **A log that would take four fifths of even the largest node** is spread whatever its rate. Otherwise widening waits for 50,000 events/s.
 
 ## Measured
@@ -77,6 +78,9 @@ Separate machines must settle it, since there a copy also fills a link.
 
 - **That each trade could begin as soon as it was found.** A replica was then copied up to four times, as one improvement led to the next.
 - **That a tenth, once reached, stays reached.** The plan left every node at 8%, so evening out by count took the cluster for empty and undid it: 52 copies in place of 28.
+- **That rates are steady.** Twelve separate machines at their limit, with a short `--remember` and memory nearly full, moved about 40 replicas in four minutes, some of them back, and the copies added to their overload. Their logs stall and catch up by turns,
+  rates were averaged over seconds, and the older relief of memory by count was still at work. A test with swinging rates made 60 moves in ten minutes, and makes 20 with the longer average, the pause between plans, and that relief left to version 2.
+  The figures above are from before this change, and the machines were not tried again.
 - **That an identity takes 17 bytes of disk.** It takes 11 until its store is large enough for an index. With a short log, a small cluster's forecast was 170 s where the truth was 260.
 
 ## Limits
@@ -84,6 +88,8 @@ Separate machines must settle it, since there a copy also fills a link.
 - The ledger's growth is not foreseen, nor an inbox's. They count with their present size.
 - Until the replicas have moved, the forecast is of the fullest node as it is, and so early.
 - A swap needs room for both copies for a while. In a cluster that is nearly full when its load shifts, little can be done.
+- Moves for room do not wait for a cluster that is short of CPU.
+- On those twelve machines, a replica that had been left out of its group went on fetching the group's entries every 7 s for minutes, in `Refiller`. The cause is not known.
 - A machine with a large disk gets more logs, and their CPU with them.
 - A full replica that has fallen behind its leader's log needs a snapshot, and the leader makes a smaller one only at its next trim, three minutes or more later. In one such run of `trimmed` it was not back a minute after the shorter span.
   That run was overloaded, and lists of late events took a third of its disk. Whether it would have come back was not seen.

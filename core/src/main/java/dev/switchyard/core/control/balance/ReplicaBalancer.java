@@ -248,7 +248,12 @@ public final class ReplicaBalancer {
         Map<String, Double> urgency = new HashMap<>();
         roster.seats().keySet().forEach(node -> urgency.put(node, outlook.fill(node)));
         plan.steps().forEach(step -> outlook.move(step.group(), step.from(), step.to()));
-        new RoomPlanner(roster, outlook, plan, rules).extend(takers, new Random(nowMs));
+        // The last plan's effect must show in the rates first.
+        if (history.room().mayPlan(nowMs) || outlook.isAnyNearlyFull()) {
+            boolean wasEmpty = plan.isEmpty();
+            new RoomPlanner(roster, outlook, plan, rules).extend(takers, new Random(nowMs));
+            history.room().planned(wasEmpty && !plan.isEmpty(), nowMs);
+        }
 
         Set<GroupId> moving = new HashSet<>(roster.moves().keySet());
         moving.removeAll(ended.keySet());
@@ -261,6 +266,7 @@ public final class ReplicaBalancer {
             if (moving.size() <= takers.size() / NODES_FOR_EACH_COPY && still.contains(step.group()) && isDue(step)) {
                 begin(step.group(), step.from(), member(step.to()));
                 history.room().left(step.group(), step.from(), nowMs);
+                history.room().copying(nowMs);
                 plan.removeIf(step::equals);
                 moving.add(step.group());
             }
@@ -313,12 +319,12 @@ public final class ReplicaBalancer {
 
     /**
      * Only logs hold identities, so a node can run out of memory although it has no more replicas than the others. This goes by
-     * their number, and so works before cluster version 3 too.
+     * their number, for nodes that do not say how their logs grow.
      */
     private void relieveMemory(GroupId log) {
         for (String from : roster.nodesOf(log)) {
             if (census.shortOfMemory(from, nowMs)
-                    && !outlook.holdsItsShare(from)
+                    && !outlook.knows(from)
                     && logsOn(from) > fewestLogs + 1
                     && movable(log, from)) {
                 unburden(log, from, to -> logsOn(from) > logsOn(to) + 1);
@@ -352,7 +358,7 @@ public final class ReplicaBalancer {
             List<Member> others = others(group, from.name());
             int overlap = Placement.overlap(from, others);
             boolean hasTooMany = loadOf(from.name()) > least + weight(group)
-                    && !(group.isPartition() && outlook.holdsItsShare(from.name()));
+                    && !(group.isPartition() && outlook.goesByRoom(from.name()) && fewestLogs > 0);
             if ((overlap > 0 || hasTooMany) && movable(group, from.name())) {
                 search(group, others, to -> overlap > 0 || (!isSpared(to) && keepsRoom(group, from.name(), to)))
                         .filter(to -> Placement.overlap(to, others) < overlap

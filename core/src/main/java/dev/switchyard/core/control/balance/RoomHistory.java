@@ -13,6 +13,12 @@ final class RoomHistory {
     /** Rates are averaged over this share of the time that the room has left, since that is what they must foretell. */
     private static final double SHARE_OF_TIME_LEFT = 0.125;
 
+    /** Logs of a cluster at its limit stall and catch up by turns, within about this time. */
+    private static final long SWING_MS = 120_000;
+
+    /** A large cluster's plan takes several rounds to make. */
+    private static final long PLANNING_MS = 30_000;
+
     private static final long LEAST_AVERAGED_MS = 10_000;
     /** A new leader of control acts after this long, even if it would like to know more. */
     private static final long LONG_ENOUGH_MS = 300_000;
@@ -29,6 +35,8 @@ final class RoomHistory {
     private final RoomPlan plan = new RoomPlan();
     private long averagedMs = LONG_ENOUGH_MS;
     private boolean outsized;
+    private long planningEndsMs;
+    private long restEndsMs;
 
     void look(Roster roster, NodeReports census, long nowMs) {
         logs.keySet().retainAll(roster.placement().keySet());
@@ -73,7 +81,9 @@ final class RoomHistory {
     }
 
     void note(RoomOutlook outlook) {
-        averagedMs = Math.max(LEAST_AVERAGED_MS, (long) (SHARE_OF_TIME_LEFT * outlook.horizonS() * 1000));
+        long leftMs = (long) (outlook.horizonS() * 1000);
+        averagedMs = Math.max(
+                Math.max(LEAST_AVERAGED_MS, (long) (SHARE_OF_TIME_LEFT * leftMs)), Math.min(leftMs / 2, SWING_MS));
         outsized = outlook.hasOutsizedLog();
     }
 
@@ -83,6 +93,18 @@ final class RoomHistory {
 
     RoomPlan plan() {
         return plan;
+    }
+
+    boolean mayPlan(long nowMs) {
+        return plan.isEmpty() ? nowMs >= restEndsMs : nowMs < planningEndsMs;
+    }
+
+    void planned(boolean begun, long nowMs) {
+        planningEndsMs = begun ? nowMs + PLANNING_MS : planningEndsMs;
+    }
+
+    void copying(long nowMs) {
+        restEndsMs = nowMs + SWING_MS;
     }
 
     /** With their average rates. */

@@ -26,6 +26,11 @@ final class RoomOutlook {
     /** A node whose fill stays under this has room enough, however empty the others are. */
     private static final double COMFORTABLE = 0.8;
 
+    /** Past this mean, a node with one more log than its share is pressed, so evening out by count would only be undone. */
+    private static final double TIGHT = 0.6;
+
+    private static final double NEARLY_FULL = 0.95;
+
     /** Until it holds this much, a rate may be a burst. Later, copies would be larger. */
     private static final double TELLING = 0.1;
 
@@ -69,6 +74,7 @@ final class RoomOutlook {
     private final double horizonS;
     private final double aimedFill;
     private final boolean telling;
+    private final boolean tight;
 
     RoomOutlook(Roster roster, NodeReports census, ReplicaRoom room, RoomHistory history, long nowMs) {
         this.room = room;
@@ -89,7 +95,9 @@ final class RoomOutlook {
                         .filter(Objects::nonNull)
                         .forEach(holder -> holder.groups.add(group)));
         horizonS = horizon();
-        aimedFill = Math.max(COMFORTABLE, meanFill(horizonS) + LEAST_GAIN);
+        double mean = meanFill(horizonS);
+        aimedFill = Math.max(COMFORTABLE, mean + LEAST_GAIN);
+        tight = mean > TIGHT;
         roster.placement().keySet().forEach(group -> atHorizon.put(group, need(group, horizonS)));
         holders.values().forEach(this::addUp);
         // Evening out may have left every node under that mark again.
@@ -199,6 +207,10 @@ final class RoomOutlook {
         return holders.values().stream().anyMatch(holder -> holder.fill(holder.now) > COMFORTABLE);
     }
 
+    boolean isAnyNearlyFull() {
+        return holders.values().stream().anyMatch(holder -> holder.fill(holder.now) > NEARLY_FULL);
+    }
+
     boolean isOverAim(String node) {
         return fill(node) > aimedFill;
     }
@@ -211,9 +223,9 @@ final class RoomOutlook {
                 || fill(to, group, null) <= Math.max(aimedFill, fill(from) - LEAST_GAIN);
     }
 
-    /** Whether the cluster will be full, and that node no sooner than the others. Its number of logs is then beside the point. */
-    boolean holdsItsShare(String node) {
-        return telling && aimedFill > COMFORTABLE && knows(node) && fill(node) <= aimedFill + LEAST_GAIN;
+    /** Whether room is so short that the node's number of logs is beside the point. */
+    boolean goesByRoom(String node) {
+        return telling && tight && knows(node);
     }
 
     /** Whether one log takes so much of even the largest node that no move can even them out. */

@@ -8,6 +8,8 @@ import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Partitioner;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +61,23 @@ class RoomTest {
         cluster.rig.failOver();
         cluster.run(1500);
         assertThat(cluster.moves).isEmpty();
+    }
+
+    /** As on machines at their limit, whose logs stall and catch up by turns. */
+    @Test
+    void ratesThatSwingInAClusterThatIsAlwaysNearlyFullMoveFewReplicasAndNoneBack() {
+        FillingMachines cluster = new FillingMachines(12, 3, USUAL_PER_S, 4).withMemoryFor(16);
+        cluster.keptS = 120;
+        Map<GroupId, Double> usual = Map.copyOf(cluster.eventsPerS);
+        double scale = 12
+                * USUAL_PER_S
+                / usual.values().stream().mapToDouble(perS -> perS).sum();
+        Random random = new Random(1);
+        for (int span = 0; span < 30; span++) {
+            cluster.eventsPerS.replaceAll((log, perS) -> scale * usual.get(log) * (0.5 + random.nextDouble()));
+            cluster.run(20);
+        }
+        assertMovedSparingly(cluster);
     }
 
     @Test
