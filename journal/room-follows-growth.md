@@ -80,7 +80,7 @@ Separate machines must settle it, since there a copy also fills a link.
 - **That a tenth, once reached, stays reached.** The plan left every node at 8%, so evening out by count took the cluster for empty and undid it: 52 copies in place of 28.
 - **That rates are steady.** Twelve separate machines at their limit, with a short `--remember` and memory nearly full, moved about 40 replicas in four minutes, some of them back, and the copies added to their overload. Their logs stall and catch up by turns,
   rates were averaged over seconds, and the older relief of memory by count was still at work. A test with swinging rates made 60 moves in ten minutes, and makes 20 with the longer average, the pause between plans, and that relief left to version 2.
-  The figures above are from before this change, and the machines were not tried again.
+  The figures above are from before this change. After it, the case `memory` used 99%, with a forecast of 211 to 215 s for 212. The twelve machines were not tried again.
 - **That an identity takes 17 bytes of disk.** It takes 11 until its store is large enough for an index. With a short log, a small cluster's forecast was 170 s where the truth was 260.
 
 ## Limits
