@@ -104,5 +104,7 @@ That passes the goal of 5 million, which was set for 32 cores. Few tenants make 
 | A restore builds each cell's base | Not begun | Retention now [spares the parts](bugs/N-empty-restored-windows-refuse-period.md), so users would gain little. Clusters that 0.4 restored must keep their invoices, so `PartlyRestored`, `Tiling` and `WindowMaker` become a conversion. |
 | Reads take heads' rows | Not begun | A head's rows are still its sealed rows plus its adjustments. |
 
+Restating has since become [long work](long-work.md).
+
 **Also open.** Every answer to a backfill step carries all heads, at about 130 bytes each, so thousands of single tenants' restatements would slow backfills. `restate --tenant` with another build ends an overlapping restatement of all tenants.
 A draft's staged adjustments take the ledger's disk twice until it is published, and nothing checks for room beforehand.

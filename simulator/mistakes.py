@@ -454,6 +454,42 @@ MISTAKES = {
     "levels: an incomplete window lacks the changes that the backup had": [
         ("LevelHistory", "run.sizeS() > settings.smallestS() ? eras.size() : 0", "0"),
     ],
+    "work: the next turn keeps what was staged beyond the last progress": [
+        ("WorkBook", "drafts.rewind(id, work.progress());", ""),
+    ],
+    "work: the ledger takes the steps of a turn that is over": [
+        ("WorkBook", "sent.turn() == work.turn()", "true"),
+    ],
+    "work: progress that comes late moves it back": [
+        ("WorkBook", "&& reach.progress().isPast(work.progress())", ""),
+    ],
+    "work: a later pass goes on after what it had staged": [
+        ("revision/Draft", "passes.get(passes.size() - 1).firstSlice,", "slices,"),
+    ],
+    "work: one that is taking effect can be stopped": [
+        ("WorkBook", "&& !drafts.isPublishing(work.id())", ""),
+    ],
+    "work: asking for it again does not bar a request that was held up": [
+        ("WorkBook", "revisions.admit(again.asked(), timeS);", ""),
+    ],
+    "work: a long outage drops its draft": [
+        ("RevisionBook", "&& !work.isUnderWay(draft.id())", ""),
+    ],
+    "work: the next turn begins from the start, on top of what is staged": [
+        ("Reconciler", "Math.max(cells.span().startS(), doneUntilS(pass))", "cells.span().startS()"),
+    ],
+    "work: a dry run notes its progress before its sums and rows": [
+        ("Reconciler", "beforeProgress.run();", ""),
+    ],
+    "work: a dry run forgets the sums of earlier turns": [
+        ("Restatement", "books.resume();", ""),
+    ],
+    "work: nobody takes over": [
+        ("WorkDesk", "node.hasLongWork() && isOnDuty.getAsBoolean()", "false"),
+    ],
+    "work: a node whose timeline is old passes over the logs of a widened bucket": [
+        ("Replays", "known.timeS() < Recomputation.asOfS(replay) ||", ""),
+    ],
     "inbox: logs take control's ticks at once": [
         ("Hold", "floors == null ? all : upTo(all, floors.of(log))", "all"),
     ],

@@ -19,6 +19,7 @@ class LayersTest {
             "rows",
             "block",
             "spill",
+            "impact",
             "adjustment",
             "refusal",
             "partition",

@@ -28,7 +28,7 @@ import dev.switchyard.server.archive.RestoreRoutes;
 import dev.switchyard.server.audit.Audits;
 import dev.switchyard.server.audit.BackfillMender;
 import dev.switchyard.server.audit.BacklogRoute;
-import dev.switchyard.server.audit.RestateRoute;
+import dev.switchyard.server.audit.LongWork;
 import dev.switchyard.server.control.Complainant;
 import dev.switchyard.server.control.ControlPlane;
 import dev.switchyard.server.control.DeclaredDoubt;
@@ -83,6 +83,7 @@ import dev.switchyard.server.runtime.NativeLibraries;
 import dev.switchyard.server.runtime.OwnCpu;
 import dev.switchyard.server.runtime.Readers;
 import dev.switchyard.server.runtime.StrainGauge;
+import dev.switchyard.server.worker.SideWorkers;
 import dev.switchyard.server.worker.Workers;
 import dev.switchyard.storage.DiskLevelCheckpoints;
 import dev.switchyard.storage.DiskRowFiles;
@@ -290,10 +291,9 @@ public final class Node implements AutoCloseable {
                 config.data(), config.charter(), readers, ledger, keep(new LedgerMemory(budget)), peerPort);
         Audits audits = new Audits(settings, control, ledger, caller, readers.prompt());
         NodeArchive archive = keep(new NodeArchive(config.charter(), control, restoreFolder.lostArchives()));
-        audits.serve(
-                peerPort,
-                partitions,
-                keep(new ArchiveReplays(settings, control, archive, workers.side(control, readers.prompt()))));
+        SideWorkers replayWorkers = workers.yielding(control, readers.prompt());
+        ArchiveReplays archiveReplays = keep(new ArchiveReplays(settings, control, archive, replayWorkers));
+        audits.serve(peerPort, partitions, archiveReplays);
         keep(new BackfillMender(
                 settings, control, ledger, caller, readers.bulk(), failures, () -> partitions.leads(0)));
         control.onChange(ledgerService::timelineChanged);
@@ -329,6 +329,13 @@ public final class Node implements AutoCloseable {
                                         : ledgerService.machine(group, replica, control)));
 
         StoredLogs storedLogs = new StoredLogs(partitions, host::replicas);
+        LongWork longWork = keep(new LongWork(
+                config,
+                control,
+                ledger,
+                caller,
+                new LongWork.Sources(storedLogs, replayWorkers, archiveReplays),
+                peerPort));
         keep(new LogSearch(settings, storedLogs, keep(new ArchiveSearch(settings, archive)), peerPort));
         GroupCalls groups = keep(new GroupCalls(
                 config,
@@ -451,11 +458,9 @@ public final class Node implements AutoCloseable {
                 audits::requireSameKeys,
                 metrics,
                 budget);
-        List<Route> routes = new ArrayList<>(List.of(audits.route()));
+        List<Route> routes = new ArrayList<>(longWork.routes());
         routes.add(AdjustmentsRoute.of(ledger.adjustments(), cursors, readers.prompt()));
         routes.add(BacklogRoute.of(ledger, caller, readers.prompt()));
-        routes.addAll(keep(new RestateRoute(settings, control, control::seenLogTimeS, ledger, caller, readers.bulk()))
-                .routes());
         routes.add(new LateBilling(ingest.refusals(), ingest::billLate).route());
         routes.addAll(new IdentityRoutes(config.charter(), partitions, caller).serve(peerPort));
         routes.addAll(RefusalRoutes.of(ingest.refusals()));

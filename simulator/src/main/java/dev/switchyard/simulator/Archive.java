@@ -91,6 +91,10 @@ final class Archive {
         return chosen;
     }
 
+    StateCut newest() {
+        return direct.newest().orElseThrow();
+    }
+
     private Map<GroupId, Loaded> download(StateCut cut) {
         Map<GroupId, Loaded> groups = new TreeMap<>();
         for (GroupCut part : cut.getGroupsList()) {

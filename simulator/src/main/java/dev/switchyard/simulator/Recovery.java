@@ -66,6 +66,10 @@ final class Recovery {
             return referee.events.windows().stream().allMatch(referee.ledger().reads()::isSealed);
         });
 
+        simulation.await(
+                "long work to end",
+                () -> simulation.followedWork == 0
+                        && referee.ledger().reads().corrections().work().isEmpty());
         simulation.await("backfills to become adjustments", () -> {
             patchFailingVersions();
             replaceFailingRestaters();

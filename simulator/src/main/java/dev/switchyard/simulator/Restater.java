@@ -1,11 +1,16 @@
 package dev.switchyard.simulator;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.revision.Target;
 import dev.switchyard.core.worker.Build;
+import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.ClusterVersion;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.simulator.check.Restatements;
+import dev.switchyard.simulator.check.Violation;
 import dev.switchyard.simulator.node.ApiCall;
 import dev.switchyard.simulator.node.Node;
 import dev.switchyard.simulator.world.World;
@@ -14,12 +19,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 
 /** Restates spans, at any node and without waiting for the last one. It runs again or abandons some that have failed. */
 final class Restater {
+    private static final int ACCEPTED = 202;
     private static final int REFUSED = 409;
+    private static final long ASK_EVERY_MS = 500;
+
+    private static final Pattern CAUSES = Pattern.compile(
+            "the job fails|its worker died|has taken over|patch|retired|is closed|keep arriving|is kept only from|run it again$|has expired|as a level");
 
     private final Simulation simulation;
     private final World world;
@@ -120,7 +132,10 @@ final class Restater {
                         simulation.referee.decisions.state().config().builds().keySet()))
                 .replace("+trial", "");
         boolean dryRun = world.chance(0.05);
+        boolean noWait = world.chance(0.5)
+                && simulation.referee.decisions.state().timeline().routing().clusterVersion() >= ClusterVersion.THIRD;
         ApiCall call = dated("/v1/restate", target)
+                .with("no_wait", noWait)
                 .with("with", version)
                 .with("dry_run", dryRun)
                 .with("end_levels", true);
@@ -138,16 +153,68 @@ final class Restater {
             if (world.chance(0.3)) {
                 interrupt(node, target, world.nowMs() + 2000);
             }
-            node.machine.onStart(emptyDisk -> attempt.inDoubt());
-            node.handle(call, reply -> ended(attempt, target, version, reply));
+            AtomicBoolean isTaken = new AtomicBoolean();
+            node.machine.onStart(emptyDisk -> {
+                if (!isTaken.get()) {
+                    attempt.inDoubt();
+                }
+            });
+            node.handle(call, reply -> {
+                isTaken.set(reply.status() == ACCEPTED);
+                if (isTaken.get()) {
+                    follow(reply, end -> ended(attempt, target, version, end));
+                } else {
+                    ended(attempt, target, version, reply);
+                }
+            });
         });
+    }
+
+    /**
+     * Asks any node until the work that a reply names has ended, and then gives the reply that waiting for it would have had. The
+     * manual promises that it outlives any node, so only its job or a later command may fail it.
+     */
+    void follow(ApiCall.Reply started, Consumer<ApiCall.Reply> ended) {
+        simulation.followedWork++;
+        ask(started.json().required("id").asText(), ended);
+    }
+
+    private void ask(String id, Consumer<ApiCall.Reply> ended) {
+        simulation.client.machine.after(
+                ASK_EVERY_MS,
+                () -> simulation.client.call(ApiCall.to("/v1/work/{id}").with("id", id), reply -> {
+                    JsonNode work = reply.isOk() ? reply.json() : null;
+                    if (work == null || work.required("state").asText().equals("running")) {
+                        ask(id, ended);
+                        return;
+                    }
+                    simulation.followedWork--;
+                    String problem = work.path("problem").asText();
+                    Violation.unless(
+                            problem.isEmpty() || CAUSES.matcher(problem).find(), "work %s has failed: %s", id, problem);
+                    ended.accept(
+                            problem.isEmpty()
+                                    ? new ApiCall.Reply(200, Json.encode(work.required("result")))
+                                    : new ApiCall.Reply(
+                                            work.required("may_have_effect").asBoolean()
+                                                    ? ApiCall.Reply.UNSURE
+                                                    : REFUSED,
+                                            Bytes.utf8(problem)));
+                }));
     }
 
     /** A fault seldom falls between two pieces of a run by chance. */
     private void interrupt(Node node, Target target, long untilMs) {
-        if (isStaging()) {
-            node.machine.freeze();
-            world.after(world.between(500, 3000), node.machine::thaw);
+        if (isStaging() && node.machine.isUp()) {
+            if (world.chance(0.3)) {
+                node.machine.start(false);
+            } else {
+                node.machine.freeze();
+                // After a long time it wakes to find that another has taken over.
+                world.after(
+                        world.chance(0.3) ? world.between(11_000, 16_000) : world.between(500, 3000),
+                        node.machine::thaw);
+            }
             if (world.chance(0.5)) {
                 abandon(target, reply -> {});
             }

@@ -71,6 +71,9 @@ final class Simulation {
     /** The spans that an operator has lately begun to restate. */
     final List<Window> restated = new ArrayList<>();
 
+    /** How much long work an operator still waits for. */
+    int followedWork;
+
     /** Null unless senders ask for stored acks. */
     @Nullable
     StoredAcks stored;

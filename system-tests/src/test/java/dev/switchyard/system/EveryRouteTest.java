@@ -41,12 +41,13 @@ class EveryRouteTest {
     @Timeout(value = 15, unit = TimeUnit.MINUTES)
     void noNumberOfReadersEndsANode() throws IOException {
         Instant start = fillEveryList();
+        String work = CLUSTER.done("audit", "2s", start, "--no-wait").get("id").asText();
         List<String> calls = CLUSTER.api()
                 .get("/openapi.json", JsonNode.class)
                 .get("paths")
                 .propertyStream()
                 .filter(path -> path.getValue().has("get"))
-                .map(path -> widest(path.getKey(), start))
+                .map(path -> widest(path.getKey().replace("{id}", work), start))
                 .toList();
 
         for (String call : calls) {

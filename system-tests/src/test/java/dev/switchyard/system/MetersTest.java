@@ -2,7 +2,6 @@ package dev.switchyard.system;
 
 import static dev.switchyard.system.TestCluster.await;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.client.api.Usage;
@@ -100,7 +99,7 @@ class MetersTest {
     }
 
     @Test
-    void anAuditWhoseVersionMakesTooManyRowsIsRefused() throws IOException {
+    void anAuditWhoseVersionMakesMoreRowsThanFitInMemoryComparesThemAll() throws IOException {
         HttpUser user = new HttpUser(CLUSTER.api());
         String byUser = "[{\"name\": \"logins\", \"type\": \"l\", \"by\": [\"user\"]}]";
         CLUSTER.done("deploy", "wide", "--meters", Files.writeString(folder.resolve("wide.json"), byUser));
@@ -112,7 +111,8 @@ class MetersTest {
         user.awaitSealed(small);
 
         assertThat(user.get(small, "/audit").get("differing").asInt()).isZero();
-        assertThatThrownBy(() -> user.get(small, "/audit?version=wide")).hasMessageContaining("too many rows");
+        assertThat(user.get(small, "/audit?version=wide").get("differing").asInt())
+                .isEqualTo(2 * 2_100);
     }
 
     private static Map<String, Object> vm(Instant time, int running, String region, int user) {

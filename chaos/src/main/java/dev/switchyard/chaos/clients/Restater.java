@@ -8,6 +8,7 @@ import dev.switchyard.client.api.ApiException;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.control.Command;
 import dev.switchyard.core.control.leader.Status;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.math.BigDecimal;
@@ -31,6 +32,7 @@ final class Restater {
     private static final Duration TIMEOUT = Duration.ofSeconds(20);
     private static final long KEPT_S = 86_400;
     private static final long REST_S = 60;
+    private static final long FOLLOWED_S = 40;
 
     /** It gives a span up if nothing has come of it so long after it was due to seal. */
     private static final long PATIENCE_S = 20;
@@ -112,10 +114,11 @@ final class Restater {
             operator.deployNext(status);
             return Result.REFUSED;
         }
-        return send(node, current, others.get(random.nextInt(others.size())).name(), status.logTime());
+        boolean noWait = status.clusterVersion() >= ClusterVersion.THIRD && random.nextBoolean();
+        return send(node, current, others.get(random.nextInt(others.size())).name(), status.logTime(), noWait);
     }
 
-    private Result send(ClusterApi node, Window current, String version, Instant logTime) {
+    private Result send(ClusterApi node, Window current, String version, Instant logTime, boolean noWait) {
         long beginUs = history.nowUs();
         String path = "/v1/restate?from=%s&to=%s&with=%s&end_levels=true&log_time=%s"
                 .formatted(
@@ -126,14 +129,37 @@ final class Restater {
         Result result = Result.DONE;
         String message;
         try {
-            message = node.withTimeout(TIMEOUT)
-                            .post(path, Map.of(), JsonNode.class)
-                            .path("adjustments") + " adjustments";
+            JsonNode reply =
+                    node.withTimeout(TIMEOUT).post(path + (noWait ? "&no_wait=true" : ""), Map.of(), JsonNode.class);
+            JsonNode work = noWait ? follow(reply) : null;
+            if (work == null || work.has("result")) {
+                message = (work == null ? reply : work.path("result")).path("adjustments") + " adjustments";
+            } else {
+                result = work.path("may_have_effect").asBoolean(true) ? Result.UNKNOWN : Result.REFUSED;
+                message = work.toString();
+            }
         } catch (ApiException e) {
             result = e.outcomeUnknown() ? Result.UNKNOWN : Result.REFUSED;
             message = String.valueOf(e.getMessage());
         }
         history.add(new Entry.Restate(history.since(beginUs), current, version, result, message));
         return result;
+    }
+
+    /** Asks any node about the work, which must outlive the one that took it. Returns the last that it has heard. */
+    private JsonNode follow(JsonNode started) {
+        JsonNode work = started;
+        for (long untilS = history.nowS() + FOLLOWED_S;
+                work.path("state").asText().equals("running") && history.nowS() < untilS; ) {
+            try {
+                work = nodes.get(random.nextInt(nodes.size()))
+                        .withPatience(Duration.ofSeconds(1))
+                        .withTimeout(Operator.STATUS_TIMEOUT)
+                        .get("/v1/work/" + started.path("id").asText() + "?wait=1s", JsonNode.class);
+            } catch (ApiException e) {
+                // Another node may answer.
+            }
+        }
+        return work;
     }
 }

@@ -2,6 +2,7 @@ package dev.switchyard.cli.operate;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.cli.Failure;
+import dev.switchyard.cli.Output;
 import dev.switchyard.cli.Table;
 import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ClusterApi;
@@ -53,6 +54,9 @@ public final class AuditCommand extends ClusterCommand {
             description = "Differences to print. Default: 20. JSON has all that the node lists.")
     private int limit = 20;
 
+    @Option(names = "--no-wait", description = "Return once it has begun. `status` has its progress.")
+    private boolean noWait;
+
     /** The part of a window's reply that says where it came from. */
     private record Provenance(long epoch, Map<String, List<String>> builds, List<Instant> amendedAt, JsonNode totals) {}
 
@@ -85,14 +89,42 @@ public final class AuditCommand extends ClusterCommand {
             throw Failure.wrongCall("--limit must be 1 or more");
         }
         Operator operator = connect();
-        AuditReport report = audit(operator, path);
+        if (noWait) {
+            WorkWatch.requireServedBy(operator, "--no-wait");
+            return WorkWatch.started(out, start(operator, path), "");
+        }
+        return print(audit(operator, path), operator);
+    }
+
+    /** The result of one that was started earlier. */
+    static int print(AuditReport report, @Nullable String tenant, Operator operator, Output out) {
+        AuditCommand command = new AuditCommand();
+        command.tenant = tenant;
+        command.out = out;
+        return command.print(report, operator);
+    }
+
+    private int print(AuditReport report, Operator operator) {
+        String path = "/v1/windows/" + report.window() + "/" + report.start();
         String fewRows = tenant == null ? "?buckets=0-0" : "?tenant=" + ClusterApi.escape(tenant);
         Provenance provenance = Operator.convert(operator.get(path + fewRows), Provenance.class);
         Result result = combine(report, provenance, Operator.convert(operator.get(path + "/owners"), Owners.class));
         return out.result(result, origin(result) + totals(result) + "\n" + differences(result));
     }
 
+    private JsonNode start(Operator operator, String window) {
+        String query = "?no_wait=true"
+                + (version == null ? "" : "&version=" + ClusterApi.escape(version))
+                + (tenant == null ? "" : "&tenant=" + ClusterApi.escape(tenant));
+        return operator.getOnce(window + "/audit" + query, TIMEOUT, JsonNode.class);
+    }
+
     private AuditReport audit(Operator operator, String window) {
+        if (WorkWatch.isServedBy(operator)) {
+            String id = start(operator, window).path("id").asText();
+            return Operator.convert(
+                    new WorkWatch(cluster.api(), out, id).await().path("result"), AuditReport.class);
+        }
         StringJoiner query = new StringJoiner("&", "?", "").setEmptyValue("");
         if (version != null) {
             query.add("version=" + ClusterApi.escape(version));

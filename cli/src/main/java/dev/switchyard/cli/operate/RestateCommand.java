@@ -2,11 +2,11 @@ package dev.switchyard.cli.operate;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.cli.Failure;
-import dev.switchyard.cli.Table;
-import dev.switchyard.cli.Text;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.restate.RestateProgress;
 import dev.switchyard.core.restate.RestateReport;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
@@ -22,12 +22,12 @@ import picocli.CommandLine.Option;
         name = "restate",
         description = {
             "Compute sealed windows again from the log or the archive, and record the differences as adjustments.",
-            "Backfilled events are included. The windows do not change. Run again, it adds nothing."
+            "Backfilled events are included. The windows do not change. Run again, it adds nothing.",
+            "It runs in the cluster, and goes on if this command is ended."
         })
 public final class RestateCommand extends ClusterCommand {
     private static final Duration TIMEOUT = Duration.ofHours(12);
     private static final long PROGRESS_EVERY_S = 10;
-    private static final int SHOWN = 20;
 
     @Option(names = "--from", required = true, paramLabel = "TIME", description = "Such as 2027-01-04T10:00:00Z.")
     private String from = "";
@@ -50,6 +50,12 @@ public final class RestateCommand extends ClusterCommand {
 
     @Option(names = "--dry-run", description = "Only show the differences.")
     private boolean dryRun;
+
+    @Option(names = "--out", paramLabel = "FILE", description = "With --dry-run: write every row that differs, as CSV.")
+    private @Nullable Path file;
+
+    @Option(names = "--no-wait", description = "Return once it has begun. `status` has its progress.")
+    private boolean noWait;
 
     @Option(names = "--end-levels", description = "Let the span's levels end that the version does not define.")
     private boolean endLevels;
@@ -74,7 +80,7 @@ public final class RestateCommand extends ClusterCommand {
     private @Nullable String owner;
 
     @Override
-    public Integer call() {
+    public Integer call() throws IOException {
         if (owner != null && !laterBackfills) {
             throw Failure.wrongCall("--owner needs --later-backfills");
         }
@@ -84,7 +90,16 @@ public final class RestateCommand extends ClusterCommand {
         if (!abandon && version.isEmpty()) {
             throw Failure.wrongCall("give --with, the version that computes the windows");
         }
+        if ((file != null && !dryRun) || (noWait && (abandon || laterBackfills))) {
+            throw Failure.wrongCall(file != null ? "--out needs --dry-run" : "--no-wait is for restating and dry runs");
+        }
+        if (file != null) {
+            WorkWatch.requireWritable(file);
+        }
         Operator operator = connect();
+        if (noWait || file != null) {
+            WorkWatch.requireServedBy(operator, noWait ? "--no-wait" : "--out");
+        }
         String span = "?from=" + ClusterApi.escape(from.strip()) + "&to=" + ClusterApi.escape(to.strip()) + "&log_time="
                 + ClusterApi.escape(operator.logTime())
                 + (tenant == null ? "" : "&tenant=" + ClusterApi.escape(tenant));
@@ -106,9 +121,24 @@ public final class RestateCommand extends ClusterCommand {
                     If the cluster is restating the backfills of a recomputed window there, that goes on unless it has failed.""");
         }
         String query = span + with + "&dry_run=" + dryRun + (endLevels ? "&end_levels=true" : "");
-        JsonNode reply = withProgress(operator, "/v1/restate" + query);
-        RestateReport report = Operator.convert(reply, RestateReport.class);
-        return out.result(reply, summary(report) + differences(report));
+        if (!WorkWatch.isServedBy(operator)) {
+            return print(withProgress(operator, "/v1/restate" + query));
+        }
+        JsonNode started = operator.postOnce(
+                "/v1/restate" + query + "&no_wait=true" + (file == null ? "" : "&keep_rows=true"), TIMEOUT);
+        if (noWait) {
+            return WorkWatch.started(out, started, file == null ? "" : " --out " + file);
+        }
+        WorkWatch watch = new WorkWatch(cluster.api(), out, started.path("id").asText());
+        JsonNode done = watch.await();
+        if (file != null) {
+            watch.saveRows(done, file);
+        }
+        return print(done.path("result"));
+    }
+
+    private int print(JsonNode report) {
+        return out.result(report, RestateText.of(Operator.convert(report, RestateReport.class)));
     }
 
     private JsonNode withProgress(Operator operator, String path) {
@@ -132,34 +162,5 @@ public final class RestateCommand extends ClusterCommand {
         } catch (RuntimeException e) {
             // The call that restates has its own answer.
         }
-    }
-
-    private static String summary(RestateReport report) {
-        StringBuilder text =
-                new StringBuilder("Computed again with %s (build %s):".formatted(report.version(), report.build()));
-        report.windows()
-                .forEach((size, count) -> text.append(
-                        count > 0
-                                ? "\n  " + Text.count(count, "window") + " of " + size
-                                : "\n  No window of " + size + ", since none that is kept lies wholly in that span"));
-        return text + (report.dryRun() ? "\nIt would record " : "\nRecorded ")
-                + Text.count(report.adjustments(), "adjustment") + ".\n";
-    }
-
-    private static String differences(RestateReport report) {
-        if (report.differences().isEmpty()) {
-            return "";
-        }
-        Table table = new Table("WINDOW", "TENANT", "METER", "COUNT", "SUM", "NEW VALUE");
-        report.differences().stream()
-                .limit(SHOWN)
-                .forEach(row -> table.row(
-                        row.window() + "/" + row.start(),
-                        row.tenant(),
-                        row.meter(),
-                        row.count(),
-                        row.sum().toPlainString(),
-                        row.value() == null ? null : row.value().toPlainString()));
-        return table + (report.adjustments() > SHOWN ? "These are the first. --json lists up to 1,000." : "");
     }
 }

@@ -203,6 +203,7 @@ final class StatusText {
                 .forEach(wait ->
                         text.append("\nSealing waits for " + wait.version() + ": " + Text.line(wait.reason()) + "\n"));
         status.stuck().forEach(stuck -> text.append(stuck(stuck)));
+        status.work().forEach(work -> text.append("\n" + Text.line(work.describe()) + "\n"));
         return text.toString();
     }
 

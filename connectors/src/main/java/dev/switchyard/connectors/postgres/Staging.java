@@ -2,8 +2,8 @@ package dev.switchyard.connectors.postgres;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.switchyard.connectors.Csv;
 import dev.switchyard.connectors.Line;
+import dev.switchyard.protocol.Csv;
 import dev.switchyard.protocol.Json;
 import java.sql.SQLException;
 import java.util.Map;

@@ -19,6 +19,7 @@ public final class AdjustmentKeys {
     public static final byte[] ENDED_DRAFTS = key('J');
     public static final byte[] PUBLICATION = key('M');
     public static final byte[] LATE_STARTS = key('l');
+    public static final byte[] WORK = key('w');
     public static final byte[] SPARED = key('K');
     public static final byte[] RECOMPUTE_MARKS = key('A');
 
@@ -76,6 +77,11 @@ public final class AdjustmentKeys {
     /** Holds a slice of a draft's adjustments. */
     public static byte[] drafted(long draft, int slice) {
         return key('T', draft, slice);
+    }
+
+    /** Holds a page that some long work keeps. */
+    public static byte[] ofWork(long work, int shelf, int page) {
+        return key('x', work, shelf, page);
     }
 
     /** Comes before the spans that release 0.4 restated from that time on. */

@@ -32,6 +32,8 @@ import dev.switchyard.core.revision.RecomputeMark;
 import dev.switchyard.core.revision.RevisionBook;
 import dev.switchyard.core.revision.Tenants;
 import dev.switchyard.core.revision.Unfinished;
+import dev.switchyard.core.revision.Work;
+import dev.switchyard.core.revision.WorkStatus;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Lane;
@@ -301,7 +303,18 @@ public final class LedgerReads {
                 leastBuilds(),
                 epoch(),
                 restoration.inheritedPosition(),
-                RecomputeMark.of(revisions.unfinished().toMend(), view.store()));
+                RecomputeMark.of(revisions.unfinished().toMend(), view.store()),
+                revisions.workUnderWay());
+    }
+
+    /** With what has ended of late, oldest first. */
+    public List<Work> work() {
+        return revisions.work();
+    }
+
+    /** Empty if there is none. */
+    public Bytes pageOfWork(long id, Work.Shelf shelf, int page) {
+        return revisions.pageOfWork(id, shelf, page);
     }
 
     /** It looks at only those windows that are overdue or recent. */
@@ -479,7 +492,8 @@ public final class LedgerReads {
                                         && flaw.cells().span().endS() > progress.timeS() - Flaw.LOG_KEPT_S))
                         .limit(MOST_FLAWS_NAMED)
                         .map(Flaw::describe)
-                        .toList());
+                        .toList(),
+                revisions.workUnderWay().stream().map(WorkStatus::of).toList());
     }
 
     private @Nullable String openDoubt() {

@@ -3,18 +3,21 @@ package dev.switchyard.core.restate;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.adjustment.AdjustmentList;
 import dev.switchyard.core.adjustment.AdjustmentSlice;
+import dev.switchyard.core.impact.Sides;
 import dev.switchyard.core.revision.Cells;
 import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.Draft;
 import dev.switchyard.core.revision.Revise;
+import dev.switchyard.core.revision.WorkStep;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -22,16 +25,13 @@ import org.jspecify.annotations.Nullable;
 /** Computes some sealed cells again, stages how they differ from their adjusted rows, and has the ledger swap that in. */
 final class Reconciler {
     private static final int MAX_PASSES = 8;
-    private static final int MAX_LISTED = 1000;
-
-    private record Listed(Window window, RestateReport.Difference difference) {}
 
     private final RestateHost node;
     private final Revise.Begin plan;
     private final Function<Cut, List<Recount>> recounts;
-    private final List<Listed> listed = new ArrayList<>();
 
-    private long found;
+    private @Nullable Turn turn;
+    private Findings findings = Findings.NONE;
     private int slices;
     private boolean mayHaveEffect;
     private Runnable beforeEffect = () -> {};
@@ -48,18 +48,34 @@ final class Reconciler {
         this.recounts = recounts;
     }
 
+    Revise.Begin plan() {
+        return plan;
+    }
+
     private static Map<String, String> buildsOf(List<Recount> recounts) {
         Map<String, String> builds = new TreeMap<>();
         recounts.forEach(each -> builds.putAll(each.builds()));
         return builds;
     }
 
+    /** Goes on where the work's last turn left off, and notes its own progress there. A restatement's draft has begun with the work. */
+    Reconciler in(Turn own, Findings soFar) {
+        turn = own;
+        findings = soFar;
+        return this;
+    }
+
     /** Returns how many adjustments it would publish. */
     long dryRun() {
+        return dryRun(sides -> {}, () -> {});
+    }
+
+    /** @param beforeProgress it must keep what it has been given, since no later turn will give it that again */
+    long dryRun(Consumer<Sides> compared, Runnable beforeProgress) {
         Cut cut = node.cut();
         requirePresentBuilds(cut);
-        recount(plan.cells(), cut, (blocks, doneUntilS) -> {});
-        return found;
+        recount(plan.cells(), 1, cut, (found, doneUntilS) -> found.sides().forEach(compared), beforeProgress);
+        return findings.found();
     }
 
     /** Returns how many adjustments it has published. */
@@ -70,53 +86,85 @@ final class Reconciler {
     /** @param beforeEffect runs once, before an operator's draft changes anything. It may still refuse. */
     long run(Runnable beforeEffect) {
         this.beforeEffect = beforeEffect;
-        Cut cut = node.revise(plan);
+        Cut cut = turn == null ? node.revise(plan) : turn.begun();
         try {
-            for (int pass = 1; cut.publishedBy(plan.draft()).isEmpty(); pass++) {
-                cut = pass(pass, cut);
+            while (cut.publishedBy(plan.draft()).isEmpty()) {
+                cut = pass(cut);
             }
         } catch (Obstacle e) {
-            drop();
-            throw mayHaveEffect
-                    ? Obstacle.unsure(
-                            e.getMessage()
-                                    + ". It counts wholly or not at all; run it again. Invoices wait only where it has recorded a difference")
-                    : e;
+            if (turn == null) {
+                drop();
+            } else if (e.isPassing()) {
+                throw e;
+            }
+            throw mayHaveEffect ? inDoubt(e) : e;
         }
-
         return cut.publishedBy(plan.draft()).orElseThrow();
     }
 
-    private Cut pass(int number, Cut begun) {
-        Cells due = draftIn(begun).due();
+    /** For what may have taken effect. */
+    static Obstacle inDoubt(Obstacle cause) {
+        String advice =
+                ". It counts wholly or not at all; run it again. Invoices wait only where it has recorded a difference";
+        String why = String.valueOf(cause.getMessage());
+        return Obstacle.unsure(why.endsWith(advice) ? why : why + advice);
+    }
+
+    private Cut pass(Cut begun) {
+        Draft draft = draftIn(begun);
+        int number = draft.passes().size();
         if (number > MAX_PASSES) {
             throw Obstacle.unsure("other adjustments of these windows keep arriving");
         }
-        listed.removeIf(each -> due.at(each.window).contains(each.difference.tenant()));
-        recount(due, begun, this::stage);
-
+        slices = draft.slices();
+        findings = doneUntilS(number) == Long.MIN_VALUE ? findings.without(draft.due()) : findings;
+        recount(draft.due(), number, begun, (found, doneUntilS) -> stage(found.blocks(), doneUntilS), () -> {});
         beginToTakeEffect();
-        Revise swap = new Revise.Swap(plan.draft(), number);
+        Revise.Swap swap = new Revise.Swap(plan.draft(), number);
         while (true) { // Each call publishes some more, of this draft or of one that came first.
-            Cut cut = node.revise(swap);
+            Cut cut = turn == null ? node.revise(swap) : turn.step(new WorkStep.Swap(swap));
             if (cut.draft(plan.draft())
-                    .filter(draft -> draft.passes().size() == number)
+                    .filter(open -> open.passes().size() == number)
                     .isEmpty()) {
                 return cut;
             }
         }
     }
 
-    private void recount(Cells cells, Cut cut, ObjLongConsumer<List<AdjustmentBlock>> differences) {
+    /** How far earlier turns have taken that pass. */
+    private long doneUntilS(int pass) {
+        return turn != null && turn.work().progress().pass() == pass
+                ? turn.work().progress().doneUntilS()
+                : Long.MIN_VALUE;
+    }
+
+    private void recount(
+            Cells cells, int pass, Cut cut, ObjLongConsumer<Recount.Found> differences, Runnable beforeProgress) {
         long largestS = node.settings().largestS();
         long leastS =
                 Math.max(1, node.limits().smallestWindows() * node.settings().smallestS() / largestS) * largestS;
+        long fromS = Math.max(cells.span().startS(), doneUntilS(pass));
+        if (fromS >= cells.span().endS()) {
+            return;
+        }
+        Window left = new Window(cells.span().endS() - fromS, fromS);
+        BucketSet buckets = cells.tenants().touchedBuckets();
+        ObjLongConsumer<Recount.Found> noting = (found, doneUntilS) -> {
+            differences.accept(found, doneUntilS);
+            findings = findings.with(found.blocks());
+        };
         for (Recount recount : recounts.apply(cut)) {
-            new RecountInPieces(recount, cut, (blocks, doneUntilS) -> {
-                        differences.accept(blocks, doneUntilS);
-                        blocks.forEach(this::note);
-                    })
-                    .recount(cells, leastS);
+            if (plan.asked() == null) { // A mend is of one window's backfills, and may need several builds.
+                new RecountInPieces(recount, cut, buckets, noting).recount(left, leastS);
+                continue;
+            }
+            new RecountInSweeps(plan.draft(), recount, cut, node.limits(), leastS)
+                    .recount(left, buckets, noting, untilS -> {
+                        if (turn != null) {
+                            beforeProgress.run();
+                            turn.reach(pass, untilS, slices, Json.encode(findings));
+                        }
+                    });
         }
     }
 
@@ -134,10 +182,11 @@ final class Reconciler {
                             .iterator();
                     parts.hasNext(); ) {
                 byte[] part = parts.next().copy();
-                Cut cut = node.revise(
-                        new Revise.Stage(plan.draft(), slices++, part, parts.hasNext() ? null : changed, doneUntilS));
+                Revise.Stage slice =
+                        new Revise.Stage(plan.draft(), slices++, part, parts.hasNext() ? null : changed, doneUntilS);
+                Cut cut = turn == null ? node.revise(slice) : turn.step(new WorkStep.Stage(slice));
                 if (draftIn(cut).slices() != slices) {
-                    throw Obstacle.unsure("the ledger did not take a part of it");
+                    throw Obstacle.passing("the ledger did not take a part of it");
                 }
             }
         }
@@ -145,14 +194,17 @@ final class Reconciler {
 
     private void beginToTakeEffect() {
         if (plan.asked() != null && !mayHaveEffect) {
-            draftIn(node.cut());
+            Cut now = node.cut();
+            if (now.publishedBy(plan.draft()).isEmpty()) { // Ticks finish an earlier turn's publication.
+                draftIn(now);
+            }
             beforeEffect.run();
             mayHaveEffect = true;
         }
     }
 
     /** The ledger decides whether a draft goes on. This only gives the cause. */
-    private Draft draftIn(Cut cut) {
+    Draft draftIn(Cut cut) {
         return cut.draft(plan.draft()).orElseThrow(() -> {
             requirePresentBuilds(cut);
             Restatement.requireOpen(node);
@@ -176,16 +228,8 @@ final class Reconciler {
         }
     }
 
-    private void note(AdjustmentBlock block) {
-        found += block.size();
-        if (listed.size() < MAX_LISTED) {
-            block.adjustments(-1, null, MAX_LISTED - listed.size(), Integer.MAX_VALUE)
-                    .forEach(each -> listed.add(new Listed(block.window(), RestateReport.Difference.of(each))));
-        }
-    }
-
     /** The first few. */
     List<RestateReport.Difference> differences() {
-        return listed.stream().map(Listed::difference).toList();
+        return findings.listed().stream().map(Findings.Listed::difference).toList();
     }
 }

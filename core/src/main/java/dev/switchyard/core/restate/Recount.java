@@ -3,6 +3,7 @@ package dev.switchyard.core.restate;
 import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.backfill.GuardedRows;
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.impact.Sides;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.ledger.reply.Origin;
@@ -63,8 +64,14 @@ final class Recount {
      * @param cutMeters the distinct meters that differ, and are left out since the piece has only some of their members
      * @param members by window, how many it now has, if the piece is a part of one distinct meter
      * @param fill about how much of a piece's room it took, from 0 to 1
+     * @param sides of the windows that it {@linkplain #showing shows}, a bucket at a time
      */
-    record Found(List<AdjustmentBlock> blocks, Set<Long> cutMeters, Map<Window, Long> members, double fill) {}
+    record Found(
+            List<AdjustmentBlock> blocks,
+            Set<Long> cutMeters,
+            Map<Window, Long> members,
+            double fill,
+            List<Sides> sides) {}
 
     private final RestateHost node;
     private final Settings settings;
@@ -82,6 +89,8 @@ final class Recount {
     private @Nullable RecomputeMark mark;
     private boolean asBilled;
     private @Nullable String tenant;
+    private Predicate<Window> shown = window -> false;
+    private @Nullable Sweep swept;
 
     private final Map<Window, Origin> origins = new HashMap<>();
     private final Set<Window> restored = new HashSet<>();
@@ -137,6 +146,22 @@ final class Recount {
         return this;
     }
 
+    /** Has it give both sides of those windows' included rows. Each row comes once. */
+    Recount showing(Predicate<Window> windows) {
+        shown = windows;
+        return this;
+    }
+
+    /** Begins to compute what {@link #takeFrom} needs. It must have no guard, no mark and no {@link #since}. */
+    Sweep startSweep(long run, Window span, BucketSet buckets, Cut cut) {
+        return node.startSweep(run, version, build, scopes(new Piece(span, buckets, RowShare.ALL), cut, null));
+    }
+
+    /** From now on its pieces lie in that sweep, and have its cut. */
+    void takeFrom(Sweep sweep) {
+        swept = sweep;
+    }
+
     /** For a choice among a window's included differences that needs to see them together. */
     Recount narrowedBy(UnaryOperator<Bytes> choice) {
         narrowed = choice;
@@ -169,6 +194,11 @@ final class Recount {
     /** Refuses unless the logs hold the events of the span, and its windows have sealed. */
     void requirePossible(Window span, Cut cut) {
         node.requireLogsFrom(cut.cursors().size(), computed(span).startS());
+        requireWindows(span, cut);
+    }
+
+    /** Likewise, but for what only the logs can say. */
+    void requireWindows(Window span, Cut cut) {
         requireNoLostEntries(span, cut);
         for (long sizeS : sizesS) {
             sealedRows(within(span, sizeS).toList(), Selection.NONE, RowShare.ALL);
@@ -261,7 +291,9 @@ final class Recount {
 
     /** Throws {@link RestateHost.TooLarge} if the piece does not fit. */
     Found differences(Piece piece, Cut cut) {
-        Supplier<WindowTables> replay = computeAgain(version, build, piece, cut, mark);
+        Supplier<WindowTables> replay = swept == null
+                ? computeAgain(version, build, piece, cut, mark)
+                : swept.start(piece.span, piece.buckets, piece.rows);
         Map<Window, List<AdjustmentBlock>> earlier;
         WindowTables again;
         try {
@@ -278,7 +310,7 @@ final class Recount {
         double fill = (double) Math.max(again.memoryBytes(), ofBase.memoryBytes())
                 / node.limits().pieceBytes();
         History history = cut.inheritedPosition() == 0 ? null : node.history();
-        Found found = new Found(new ArrayList<>(), new TreeSet<>(), new HashMap<>(), fill);
+        Found found = new Found(new ArrayList<>(), new TreeSet<>(), new HashMap<>(), fill, new ArrayList<>());
         long bytes = 0;
         for (long sizeS : sizesS) {
             List<Window> windows = within(piece.span, sizeS).toList();
@@ -321,6 +353,9 @@ final class Recount {
                 RowTable wanted =
                         wanted(kept, blocks, inherited, isBasePatched ? withLaterBackfills(billed, blocks) : billed);
                 Bytes changed = narrowed.apply(RowReader.rowsWhere(included, RowDifference.between(adjusted, wanted)));
+                if (shown.test(window) && piece.rows.distinctMeters() == null) {
+                    addSides(window, piece, adjusted, wanted, changed, found.sides);
+                }
                 if (piece.rows.cutsMeters() && piece.rows.distinctMeters() == null) {
                     changed = withoutMembers(changed, found.cutMeters);
                 } else if (piece.rows.cutsMeters()) {
@@ -338,6 +373,23 @@ final class Recount {
             }
         }
         return found;
+    }
+
+    private void addSides(
+            Window window, Piece piece, RowTable before, RowTable after, Bytes changed, List<Sides> into) {
+        if (before.size() + after.size() == 0) {
+            return;
+        }
+        RowTable differing = new RowTable();
+        differing.addAll(changed);
+        piece.buckets.stream()
+                .mapToObj(bucket -> new Sides(
+                        window,
+                        RowReader.rowsWhere(included, before.block(bucket)),
+                        RowReader.rowsWhere(included, after.block(bucket)),
+                        differing.block(bucket)))
+                .filter(sides -> !sides.before().isEmpty() || !sides.after().isEmpty())
+                .forEach(into::add);
     }
 
     /** An order names whole buckets. Their rows that passed without their windows' help are not measured again, or a neighbour would decide their price. */
@@ -515,15 +567,17 @@ final class Recount {
 
     private Supplier<WindowTables> startReplay(
             String name, Build code, Piece piece, Cut cut, @Nullable RecomputeMark until) {
-        return node.startReplay(
-                name,
-                code,
-                IntStream.range(0, cut.cursors().size())
-                        .mapToObj(log -> until == null ? cut.cursors().get(log) : until.cursorOf(log))
-                        .map(cursor -> new Task.Scope(computed(piece.span), piece.buckets, cursor, onlyBackfills)
-                                .of(tenant, node.timeline().routing().clusterVersion()))
-                        .toList(),
-                piece.rows);
+        return node.startReplay(name, code, scopes(piece, cut, until), piece.rows);
+    }
+
+    /** By log. */
+    private List<Task.Scope> scopes(Piece piece, Cut cut, @Nullable RecomputeMark until) {
+        int clusterVersion = node.timeline().routing().clusterVersion();
+        return IntStream.range(0, cut.cursors().size())
+                .mapToObj(log -> until == null ? cut.cursors().get(log) : until.cursorOf(log))
+                .map(cursor -> new Task.Scope(computed(piece.span), piece.buckets, cursor, onlyBackfills)
+                        .of(tenant, clusterVersion))
+                .toList();
     }
 
     private List<AdjustmentBlock> fetch(List<Long> ofSizesS, Piece piece, long throughPosition) {

@@ -1,9 +1,7 @@
 package dev.switchyard.core.restate;
 
-import dev.switchyard.core.adjustment.AdjustmentBlock;
 import dev.switchyard.core.restate.Recount.Found;
 import dev.switchyard.core.restate.Recount.Piece;
-import dev.switchyard.core.revision.Cells;
 import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.rows.RowShare;
 import dev.switchyard.core.timeline.BucketSet;
@@ -16,7 +14,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
-import java.util.stream.Stream;
 
 /** Divides a {@link Recount} into pieces that fit in memory, oldest first: by time, then by bucket, then by row. */
 final class RecountInPieces {
@@ -27,23 +24,30 @@ final class RecountInPieces {
     private final Cut cut;
     private long doneUntilS;
     private double lastFill;
-    private final ObjLongConsumer<List<AdjustmentBlock>> differences;
+    private final ObjLongConsumer<Found> differences;
+    private List<BucketSet> shares;
 
     /** @param differences gets each piece's, even if it has none, and the time up to which all are done */
-    RecountInPieces(Recount recount, Cut cut, ObjLongConsumer<List<AdjustmentBlock>> differences) {
+    RecountInPieces(Recount recount, Cut cut, BucketSet buckets, ObjLongConsumer<Found> differences) {
+        shares = List.of(buckets);
         this.recount = recount;
         this.cut = cut;
         this.differences = differences;
     }
 
+    /** Spares it the pieces that would turn out too large, where the shortest spans have rows for about so many. */
+    void expect(double pieces) {
+        while (shares.size() < pieces && shares.stream().allMatch(buckets -> buckets.size() > 1)) {
+            shares = shares.stream().flatMap(BucketSet::halves).toList();
+        }
+    }
+
     /**
-     * Each piece reads the log again, so pieces grow by as much as the last one had room for.
+     * Each piece asks the ledger, and may read the log again, so pieces grow by as much as the last one had room for.
      *
      * @param leastS the length of the shortest, which is some whole largest windows
      */
-    void recount(Cells cells, long leastS) {
-        Window whole = cells.span();
-        List<BucketSet> shares = List.of(cells.tenants().touchedBuckets());
+    void recount(Window whole, long leastS) {
         long lengthS = leastS;
         long mostS = Long.MAX_VALUE;
         for (long fromS = whole.startS(); fromS < whole.endS(); ) {
@@ -73,10 +77,9 @@ final class RecountInPieces {
         if (fits(piece, this::hand)) {
             return List.of(buckets);
         }
-        int half = buckets.size() / 2;
-        if (half > 0) {
-            return Stream.of(buckets.stream().limit(half), buckets.stream().skip(half))
-                    .flatMap(some -> recountOrSplit(span, BucketSet.of(some)).stream())
+        if (buckets.size() > 1) {
+            return buckets.halves()
+                    .flatMap(some -> recountOrSplit(span, some).stream())
                     .toList();
         }
         Set<Long> cutMeters = new TreeSet<>();
@@ -102,13 +105,10 @@ final class RecountInPieces {
         }
         Map<Window, Long> members = new HashMap<>();
         split(meters, found -> found.members().forEach((window, some) -> members.merge(window, some, Long::sum)));
-        split(
-                meters,
-                found -> differences.accept(
-                        found.blocks().stream()
-                                .map(block -> block.withMemberCount(members.getOrDefault(block.window(), 0L)))
-                                .toList(),
-                        doneUntilS));
+        split(meters, found -> {
+            found.blocks().replaceAll(block -> block.withMemberCount(members.getOrDefault(block.window(), 0L)));
+            hand(found);
+        });
     }
 
     private void split(Piece piece, Consumer<Found> taker) {
@@ -126,7 +126,7 @@ final class RecountInPieces {
     }
 
     private void hand(Found found) {
-        differences.accept(found.blocks(), doneUntilS);
+        differences.accept(found, doneUntilS);
     }
 
     /** Recounts the piece if it does. */

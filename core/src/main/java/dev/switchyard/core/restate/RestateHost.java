@@ -8,8 +8,10 @@ import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.ledger.reply.WindowRows;
 import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.Revise;
+import dev.switchyard.core.revision.Work;
 import dev.switchyard.core.rows.RowShare;
 import dev.switchyard.core.rows.WindowTables;
+import dev.switchyard.core.spill.RowFiles;
 import dev.switchyard.core.timeline.Timeline;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
@@ -29,10 +31,11 @@ public interface RestateHost {
      * @param pieceBytes what the rows of one piece may take
      * @param smallestWindows of the shortest piece, unless a largest window has more
      * @param blocks of one list. The ledger publishes them on its own thread, and windows wait meanwhile.
+     * @param sweepMs about how long one {@link Sweep} should take, which is what a failure may cost
      */
-    record Limits(long pieceBytes, int smallestWindows, int blocks) {
+    record Limits(long pieceBytes, int smallestWindows, int blocks, long sweepMs) {
         public Limits(long pieceBytes) {
-            this(pieceBytes, 64, 2000);
+            this(pieceBytes, 64, 2000, 60_000);
         }
     }
 
@@ -72,6 +75,9 @@ public interface RestateHost {
     /** The ledger may leave it out. Returns how things stand afterwards. */
     Cut revise(Revise step);
 
+    /** Empty if there is none. */
+    Bytes pageOfWork(long id, Work.Shelf shelf, int page);
+
     /** Of a guarded window, for the series of those rows. It needs the second cluster version. */
     GuardedSides guardedSides(Window window, Bytes rows);
 
@@ -96,4 +102,15 @@ public interface RestateHost {
      * @param scopes by log
      */
     Supplier<WindowTables> startReplay(String version, Build build, List<Task.Scope> scopes, RowShare rows);
+
+    /**
+     * Begins to compute smallest windows again, with no limit on their rows.
+     *
+     * @param run the id of what needs them
+     * @param scopes by log, all with one span and one set of buckets
+     */
+    Sweep startSweep(long run, String version, Build build, List<Task.Scope> scopes);
+
+    /** For rows that it need not keep in memory. */
+    RowFiles files();
 }

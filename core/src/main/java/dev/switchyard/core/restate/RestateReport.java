@@ -1,6 +1,7 @@
 package dev.switchyard.core.restate;
 
 import dev.switchyard.core.adjustment.Adjustment;
+import dev.switchyard.core.impact.Impact;
 import dev.switchyard.job.Aggregate;
 import java.math.BigDecimal;
 import java.time.Instant;
@@ -14,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param windows by size, how many were computed again
  * @param leftOut the windows that lie only partly in the span, and whose invoices do not need the correction
  * @param differences the first few
+ * @param summary of a dry run, over the largest windows that fit the span; see {@link Impact}
+ * @param movers likewise
  */
 public record RestateReport(
         String version,
@@ -22,7 +25,9 @@ public record RestateReport(
         Map<String, Long> windows,
         List<String> leftOut,
         long adjustments,
-        List<Difference> differences) {
+        List<Difference> differences,
+        @Nullable List<Impact.Meter> summary,
+        @Nullable List<Impact.Mover> movers) {
     /** @param value for an aggregate other than a sum, the row's new result */
     public record Difference(
             String window,

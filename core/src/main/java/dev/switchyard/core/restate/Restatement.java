@@ -3,6 +3,7 @@ package dev.switchyard.core.restate;
 import dev.switchyard.core.backup.Era;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.control.Recomputes;
+import dev.switchyard.core.impact.Impact;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.Selection;
 import dev.switchyard.core.level.LevelHistory;
@@ -15,10 +16,13 @@ import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.revision.Target;
 import dev.switchyard.core.revision.Tenants;
+import dev.switchyard.core.revision.Work;
+import dev.switchyard.core.revision.WorkStep;
 import dev.switchyard.core.timeline.Routing;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Durations;
+import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.protocol.WindowRun;
@@ -27,6 +31,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -38,10 +43,20 @@ public record Restatement(RestateHost node, String version, Build build) {
     private static final int WINDOWS_SEARCHED_FOR_LEVELS = 20_000;
 
     /**
-     * @param mayEndLevels whether the build need not define the span's levels
+     * A request that has passed its checks.
+     *
+     * @param target it may be wider than the one that was asked for
      * @param sentS a log time from no later than the sending of the request
+     * @param windows by size, how many it computes again
      */
-    public RestateReport run(Target asked, boolean dryRun, boolean mayEndLevels, long sentS) {
+    public record Checked(Target target, boolean dryRun, boolean mayEndLevels, long sentS, Map<String, Long> windows) {}
+
+    /**
+     * Refuses what cannot be done, and changes nothing.
+     *
+     * @param mayEndLevels whether the build need not define the span's levels
+     */
+    public Checked check(Target asked, boolean dryRun, boolean mayEndLevels, long sentS) {
         Settings settings = node.settings();
         if (!dryRun) {
             requireOpen(node);
@@ -57,17 +72,7 @@ public record Restatement(RestateHost node, String version, Build build) {
                 target.span(), settings, window -> mayCut(target.over(window), heads), objection);
 
         Cells cells = target.cells(settings.windowsS());
-        Runnable checkLevels = () -> {
-            requireSameSources(target);
-            requireLevelsKept(target, cells, recount);
-            if (!mayEndLevels) {
-                requireLevelsOf(
-                        cells,
-                        "whatever runs there would end, for later spans too, and no adjustment would show it."
-                                + " If that is meant, add --end-levels (end_levels=true)");
-            }
-        };
-        checkLevels.run();
+        checkLevels(target, recount, mayEndLevels);
         Revise.Asked request = new Revise.Asked(target, build.id(), sentS);
         if (!dryRun) {
             requireNoWiderRival(request, cut);
@@ -77,16 +82,110 @@ public record Restatement(RestateHost node, String version, Build build) {
             throw Obstacle.refused("the tenant '" + target.tenant()
                     + "' has no usage in this span, so nothing was restated; check its spelling");
         }
-        Reconciler reconciler = new Reconciler(node, cells, List.of(recount), request);
-        long adjustments = dryRun ? reconciler.dryRun() : reconciler.run(() -> keepBuild(checkLevels));
-
         Map<String, Long> windows = new LinkedHashMap<>();
         settings.windowsS()
                 .forEach(sizeS -> windows.put(Durations.format(sizeS), recount.countKept(target.span(), sizeS)));
-        List<String> leftOut = RestateBounds.cutBy(target.span(), settings).stream()
-                .map(Window::toString)
-                .toList();
-        return new RestateReport(version, build.id(), dryRun, windows, leftOut, adjustments, reconciler.differences());
+        return new Checked(target, dryRun, mayEndLevels, sentS, windows);
+    }
+
+    private void checkLevels(Target target, Recount recount, boolean mayEndLevels) {
+        Cells cells = target.cells(node.settings().windowsS());
+        requireSameSources(target);
+        requireLevelsKept(target, cells, recount);
+        if (!mayEndLevels) {
+            requireLevelsOf(
+                    cells,
+                    "whatever runs there would end, for later spans too, and no adjustment would show it."
+                            + " If that is meant, add --end-levels (end_levels=true)");
+        }
+    }
+
+    /** Does all of it within this call, as a cluster must before its third version. */
+    public RestateReport run(Checked request) {
+        return run(request, node.newId(), null);
+    }
+
+    /** Makes it long work, or finds the same under way. Its first turn is the caller's if it has that id. */
+    public Work start(Checked request, Work.Asked asked) {
+        Reconciler reconciler = reconciler(request, asked.id(), recount(request.target));
+        Revise.Asked again = Objects.requireNonNull(reconciler.plan().asked());
+        for (Work same : node.cut().work()) {
+            if (same.asked().serves(asked) && (request.dryRun || isLastWord(same.id(), again))) {
+                return same;
+            }
+        }
+        byte[] notes = Json.encode(new Findings(request.windows, 0, List.of())).copy();
+        Cut begun = Turn.start(node, new WorkStep.Start(asked, request.dryRun ? null : reconciler.plan(), notes));
+        if (begun.work(asked.id()).isEmpty()) {
+            reconciler.draftIn(begun);
+        }
+        return begun.work(asked.id()).orElseThrow(() -> Obstacle.unsure("it has been stopped"));
+    }
+
+    /** Whether the draft is open, and no later request will end it. */
+    private boolean isLastWord(long draft, Revise.Asked again) {
+        Cut cut = node.revise(new Revise.OfWork(draft, 0, new WorkStep.Rejoin(again)));
+        return cut.draft(draft).isPresent()
+                && cut.drafts().stream().dropWhile(each -> each.id() != draft).noneMatch(each -> each.rivals(again));
+    }
+
+    /** Takes a turn at the work that {@link #start} has made. */
+    public RestateReport goOn(Turn turn) {
+        Work.Asked asked = turn.work().asked();
+        boolean dryRun = asked.kind() == Work.Kind.DRY_RUN;
+        try {
+            return run(new Checked(asked.target(), dryRun, asked.mayEndLevels(), 0, Map.of()), asked.id(), turn);
+        } catch (Obstacle e) {
+            throw dryRun || turn.isFirst() || e.isPassing() ? e : Reconciler.inDoubt(e);
+        }
+    }
+
+    private RestateReport run(Checked request, long id, @Nullable Turn turn) {
+        Target target = request.target;
+        Recount recount = recount(target);
+        Reconciler reconciler = reconciler(request, id, recount);
+        Map<String, Long> windows = request.windows;
+        if (turn != null) {
+            Findings soFar = Json.decodeExactly(turn.notes(), Findings.class);
+            reconciler.in(turn, soFar);
+            windows = soFar.windows();
+        }
+        if (turn == null || turn.work().published() == null) {
+            recount.requireWindows(target.span(), node.cut());
+        }
+        long adjustments;
+        Impact impact = null;
+        if (request.dryRun) {
+            try (DryRunBooks books = new DryRunBooks(node, target.span(), turn)) {
+                books.resume();
+                recount.showing(books::wants);
+                adjustments = reconciler.dryRun(books::add, books::flush);
+                impact = books.impact();
+            }
+        } else {
+            adjustments = reconciler.run(() -> keepBuild(() -> checkLevels(target, recount, request.mayEndLevels)));
+        }
+        return new RestateReport(
+                version,
+                build.id(),
+                request.dryRun,
+                windows,
+                RestateBounds.cutBy(target.span(), node.settings()).stream()
+                        .map(Window::toString)
+                        .toList(),
+                adjustments,
+                reconciler.differences(),
+                impact == null ? null : impact.summary(),
+                impact == null ? null : impact.movers());
+    }
+
+    private Reconciler reconciler(Checked request, long id, Recount recount) {
+        Revise.Begin plan = new Revise.Begin(
+                id,
+                request.target.cells(node.settings().windowsS()),
+                recount.builds(),
+                new Revise.Asked(request.target, build.id(), request.sentS));
+        return new Reconciler(node, plan, any -> List.of(recount));
     }
 
     /** A restatement passes over expired windows, and later ones would lack the levels that began there. */
@@ -260,10 +359,14 @@ public record Restatement(RestateHost node, String version, Build build) {
         }
     }
 
-    private Recount checked(Target target, Cut cut) {
-        Recount recount = new Recount(
+    private Recount recount(Target target) {
+        return new Recount(
                         node, node.settings().windowsS(), version, build, false, Tenants.named(target.tenant())::holds)
                 .of(target.tenant());
+    }
+
+    private Recount checked(Target target, Cut cut) {
+        Recount recount = recount(target);
         recount.requirePossible(target.span(), cut);
         return recount;
     }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param epoch the ledger's newest
  * @param inheritedPosition the adjustments up to it came from a backup
  * @param marks of the recomputes that have orders, from the second cluster version on
+ * @param work what is under way, from the third cluster version on
  */
 public record Cut(
         long newest,
@@ -33,9 +34,11 @@ public record Cut(
         Map<String, String> leastBuilds,
         long epoch,
         long inheritedPosition,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RecomputeMark> marks) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<RecomputeMark> marks,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Work> work) {
     public Cut {
         marks = Objects.requireNonNullElse(marks, List.of());
+        work = Objects.requireNonNullElse(work, List.of());
     }
 
     /** @param adjustments how many it published; null if it did not take effect */
@@ -57,8 +60,17 @@ public record Cut(
         return drafts.stream().filter(draft -> draft.id() == id).findAny();
     }
 
+    /** Empty once it has ended. */
+    public Optional<Work> work(long id) {
+        return work.stream().filter(each -> each.id() == id).findAny();
+    }
+
     /** How many adjustments that draft has published; empty unless it has taken effect. */
     public Optional<Long> publishedBy(long id) {
-        return ended.stream().filter(each -> each.draft == id).findAny().map(Ended::adjustments);
+        return ended.stream()
+                .filter(each -> each.draft == id)
+                .findAny()
+                .map(Ended::adjustments)
+                .or(() -> work(id).map(Work::published));
     }
 }

@@ -55,6 +55,19 @@ public record Draft(Revise.Begin plan, List<Pass> passes, int slices, Cells over
         return new Draft(plan, passes, slices + 1, overtaken, timeS, slice.doneUntilS());
     }
 
+    /** Without the slices after that place, or if it lies in an earlier pass, without those of the present one. */
+    Draft rewoundTo(Work.Progress place) {
+        return place.pass() == passes.size()
+                ? new Draft(plan, passes, place.slices(), overtaken, heardS, place.doneUntilS())
+                : new Draft(
+                        plan,
+                        passes,
+                        passes.get(passes.size() - 1).firstSlice,
+                        overtaken,
+                        heardS,
+                        due().span().startS());
+    }
+
     Draft withNextPass(long timeS) {
         List<Pass> all = Stream.concat(passes.stream(), Stream.of(new Pass(slices, overtaken)))
                 .toList();

@@ -55,6 +55,10 @@ final class Drafts {
         return !publishing.all().isEmpty();
     }
 
+    boolean isPublishing(long id) {
+        return publishing.all().stream().anyMatch(under -> under.draft == id);
+    }
+
     boolean isPublishingIn(Target target) {
         return publishing.all().stream()
                 .flatMap(under -> find(under.draft).stream())
@@ -93,6 +97,11 @@ final class Drafts {
                 }
             }
         });
+    }
+
+    /** Forgets the slices beyond the place from which its next turn goes on, and that turn then writes over. */
+    void rewind(long id, Work.Progress place) {
+        open.replaceIf(draft -> draft.id() == id, draft -> draft.rewoundTo(place));
     }
 
     void swap(Revise.Swap step, long timeS) {
@@ -167,7 +176,7 @@ final class Drafts {
     /** One that is being published goes on. */
     void drop(Predicate<Draft> which) {
         open.all().stream()
-                .filter(draft -> publishing.all().stream().noneMatch(under -> under.draft == draft.id()))
+                .filter(draft -> !isPublishing(draft.id()))
                 .filter(which)
                 .forEach(draft -> end(draft, null));
     }

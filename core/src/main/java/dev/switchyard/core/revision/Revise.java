@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Revise.HandOver.class, name = "hand_over"),
     @JsonSubTypes.Type(value = Revise.ConfirmLevels.class, name = "confirm_levels"),
     @JsonSubTypes.Type(value = Revise.ConfirmRestore.class, name = "confirm_restore"),
-    @JsonSubTypes.Type(value = Revise.GiveUp.class, name = "give_up")
+    @JsonSubTypes.Type(value = Revise.GiveUp.class, name = "give_up"),
+    @JsonSubTypes.Type(value = Revise.OfWork.class, name = "of_work")
 })
 public sealed interface Revise {
     /**
@@ -68,6 +69,9 @@ public sealed interface Revise {
 
     /** Gives a draft up. Its order stays. */
     record Drop(long draft) implements Revise {}
+
+    /** A step of the {@link Work} with that id, in one of its turns. It needs the third cluster version. */
+    record OfWork(long work, long turn, WorkStep what) implements Revise {}
 
     /** Lets an operator abandon a recomputed window's order. */
     record MendFailed(Window window) implements Revise {}

@@ -43,6 +43,7 @@ public final class RevisionBook {
     private final AdjustmentBook adjustments;
     private final Revisions revisions;
     private final Drafts drafts;
+    private final WorkBook work;
     private final LateStarts lateStarts;
     private final OlderLists olderLists;
     private final OlderEntries olderEntries;
@@ -53,6 +54,7 @@ public final class RevisionBook {
         adjustments = new AdjustmentBook(store, () -> ledger.routing().get().clusterVersion() >= ClusterVersion.THIRD);
         revisions = new Revisions(store);
         drafts = new Drafts(adjustments, revisions, settings.windowsS());
+        work = new WorkBook(store, revisions, drafts, this::take);
         lateStarts = new LateStarts(settings, store, ledger, revisions, drafts);
         olderLists = new OlderLists(adjustments, revisions, settings);
         olderEntries = new OlderEntries(olderLists, ledger);
@@ -108,6 +110,8 @@ public final class RevisionBook {
         } else if (step instanceof Revise.Swap swap) {
             drafts.swap(swap, timeS);
             drafts.publishSome(timeS, ledger.leastPosition().getAsLong());
+        } else if (step instanceof Revise.OfWork ofWork) {
+            work.take(ofWork, timeS);
         } else if (step instanceof Revise.Drop drop) {
             drafts.drop(draft -> draft.id() == drop.draft());
         } else if (step instanceof Revise.MendFailed failed) {
@@ -164,7 +168,10 @@ public final class RevisionBook {
 
     /** Every change ends with this, so a draft that is open may be swapped in. */
     private void dropUnwanted() {
-        drafts.drop(draft -> !isWanted(draft.plan()) || ledger.timeS().getAsLong() > draft.heardS() + MOST_SILENT_S);
+        long timeS = ledger.timeS().getAsLong();
+        drafts.drop(draft ->
+                !isWanted(draft.plan()) || (timeS > draft.heardS() + MOST_SILENT_S && !work.isUnderWay(draft.id())));
+        work.settle(timeS);
     }
 
     /** A closed cluster's last backup would lack an operator's restatement. It waits for mends. */
@@ -289,6 +296,20 @@ public final class RevisionBook {
 
     public List<Draft> drafts() {
         return drafts.open.all();
+    }
+
+    /** With what has ended of late, oldest first. */
+    public List<Work> work() {
+        return work.all();
+    }
+
+    public List<Work> workUnderWay() {
+        return work().stream().filter(each -> each.outcome() == null).toList();
+    }
+
+    /** Empty if there is none. */
+    public Bytes pageOfWork(long id, Work.Shelf shelf, int page) {
+        return work.page(id, shelf, page);
     }
 
     public List<Cut.Ended> endedDrafts() {

@@ -6,6 +6,7 @@ import dev.switchyard.protocol.Partitioner;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable set of buckets. */
@@ -56,6 +57,11 @@ public final class BucketSet {
 
     public IntStream stream() {
         return bits.stream();
+    }
+
+    /** Its lower and its upper buckets. */
+    public Stream<BucketSet> halves() {
+        return Stream.of(stream().limit(size() / 2), stream().skip(size() / 2)).map(BucketSet::of);
     }
 
     public BucketSet union(BucketSet other) {

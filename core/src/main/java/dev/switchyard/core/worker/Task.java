@@ -63,6 +63,10 @@ public record Task(
                     clusterVersion >= ClusterVersion.THIRD ? named : null);
         }
 
+        public Scope piece(Window span, BucketSet some) {
+            return new Scope(span, buckets.intersection(some), backfilled, onlyBackfilled, tenant);
+        }
+
         boolean holds(Window smallest) {
             return smallest.startS() >= window.startS() && smallest.startS() < window.endS();
         }

@@ -156,6 +156,7 @@ class BaseReplayTest {
                         Map.of(),
                         2,
                         5,
+                        List.of(),
                         List.of()));
     }
 

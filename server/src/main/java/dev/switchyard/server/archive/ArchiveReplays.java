@@ -11,6 +11,7 @@ import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.control.ClusterLink;
+import dev.switchyard.server.partition.FeedThread;
 import dev.switchyard.server.partition.Partitions;
 import dev.switchyard.server.partition.Recomputation;
 import dev.switchyard.server.partition.Replay;
@@ -23,11 +24,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -68,15 +66,23 @@ public final class ArchiveReplays implements AutoCloseable {
     public CompletableFuture<Bytes> recompute(Replay replay, Duration patience) {
         CompletableFuture<Bytes> rows =
                 new CompletableFuture<Bytes>().orTimeout(patience.toMillis(), TimeUnit.MILLISECONDS);
+        compute(replay, new FeedThread(), Recomputation.Gatherer.inMemory(replay), rows);
+        return rows.exceptionally(failure -> {
+            throw refusal(failure);
+        });
+    }
+
+    /** Completes the result with the gatherer's. Completing it from outside stops the work. */
+    public void compute(Replay replay, FeedThread loop, Recomputation.Gatherer rows, CompletableFuture<Bytes> result) {
         var unused = CompletableFuture.supplyAsync(() -> open(replay), threads)
                 .thenAcceptBoth(
-                        workers.lease(replay.build(), rows),
-                        (log, worker) -> Recomputation.start(new Entries(log, rows), log.start(), worker, replay, rows))
+                        workers.lease(replay.build(), result),
+                        (log, worker) -> Recomputation.start(
+                                new Entries(log, loop, result), log.start(), worker, replay, rows, result))
                 .exceptionally(failure -> {
-                    rows.completeExceptionally(refusal(failure));
+                    result.completeExceptionally(failure);
                     return null;
                 });
-        return rows;
     }
 
     /** The last seconds that count may still be on their way. */
@@ -114,18 +120,8 @@ public final class ArchiveReplays implements AutoCloseable {
                 RpcException.Kind.FAILED, String.valueOf(Futures.cause(failure).getMessage()));
     }
 
-    /** What a feed reads, with a thread of its own that ends once it is idle. */
-    private static final class Entries implements Feed.Entries {
-        private final ArchiveReplay log;
-        private final CompletableFuture<Bytes> rows;
-        private final Executor loop = new ThreadPoolExecutor(
-                0, 1, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), new DefaultThreadFactory("archive-feed", true));
-
-        Entries(ArchiveReplay log, CompletableFuture<Bytes> rows) {
-            this.log = log;
-            this.rows = rows;
-        }
-
+    /** What a feed reads. */
+    private record Entries(ArchiveReplay log, FeedThread loop, CompletableFuture<Bytes> rows) implements Feed.Entries {
         @Override
         public long lastIndex() {
             return log.lastIndex();
@@ -147,7 +143,7 @@ public final class ArchiveReplays implements AutoCloseable {
                 try {
                     found.accept(log.read(maxBytes));
                 } catch (RuntimeException e) {
-                    rows.completeExceptionally(refusal(e));
+                    rows.completeExceptionally(e);
                     failed.run();
                 }
             });

@@ -1,6 +1,7 @@
 package dev.switchyard.server.audit;
 
 import dev.switchyard.core.restate.Mender;
+import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.ledger.RemoteLedger;
@@ -41,7 +42,7 @@ public final class BackfillMender implements AutoCloseable {
             LastingFailures failures,
             BooleanSupplier isOnDuty) {
         this.failures = failures;
-        mender = new Mender(RemoteRestating.blocking(settings, link, ledger, caller, pool));
+        mender = new Mender(RemoteRestating.blocking(settings, link, ledger, caller, pool, new HeapFiles()));
         this.isOnDuty = isOnDuty;
         thread.scheduleWithFixedDelay(this::look, LOOK_EVERY_MS, LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
     }

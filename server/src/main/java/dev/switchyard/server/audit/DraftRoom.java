@@ -30,9 +30,14 @@ final class DraftRoom {
 
     /** Throws an {@link Obstacle} unless the slice may be staged. */
     void admit(Revise.Stage slice) {
-        long before = slice.draft() == draft ? stagedBytes : 0;
-        draft = slice.draft();
-        stagedBytes = before + slice.bytes().length;
+        admit(slice.draft(), slice.bytes().length);
+    }
+
+    /** Likewise for any bytes that the draft or the work with that id keeps in the ledger. */
+    void admit(long id, int bytes) {
+        long before = id == draft ? stagedBytes : 0;
+        draft = id;
+        stagedBytes = before + bytes;
         if (stagedBytes / LOOK_EVERY_BYTES > before / LOOK_EVERY_BYTES) {
             // For the copy, and for the store to rewrite it.
             require(2 * stagedBytes + UNWRITTEN_BYTES, status.get());

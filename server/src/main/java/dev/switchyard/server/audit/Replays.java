@@ -20,6 +20,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Has partitions' leaders compute windows again from their retained logs, for audits and for restating. */
@@ -43,12 +44,16 @@ final class Replays {
 
     /** Fails unless the log holds every event from that time on. */
     CompletableFuture<Bytes> requireLogFrom(int partition, long fromS) {
-        return call(partition, PREPARE, CHECK_PATIENCE, new Preparation(partition, fromS));
+        return call(partition, PREPARE, CHECK_PATIENCE, request(new Preparation(partition, fromS)));
     }
 
     /** By the clock of its calls. */
     CompletableFuture<Void> pause(Duration span) {
         return caller.pause(span.toMillis());
+    }
+
+    long nowMs() {
+        return caller.nowMs();
     }
 
     private static Bytes request(Object order) {
@@ -73,21 +78,28 @@ final class Replays {
 
     /** Adds the answers to the tables, a few at a time. It gives false, and stops, if they pass a replay's limit. */
     CompletableFuture<Boolean> run(List<Replay> replays, WindowTables into) {
+        return run(replays, into, replay -> call(replay.partition(), RECOMPUTE, PATIENCE, request(replay)));
+    }
+
+    /** @param ask gives encoded tables, or nothing if they are too large */
+    CompletableFuture<Boolean> run(
+            List<Replay> replays, WindowTables into, Function<Replay, CompletableFuture<Bytes>> ask) {
         Queue<Replay> waiting = new LinkedBlockingQueue<>(replays);
-        return Stream.generate(() -> drain(waiting, into)).limit(PARTITIONS_AT_ONCE).toList().stream()
+        return Stream.generate(() -> drain(waiting, into, ask)).limit(PARTITIONS_AT_ONCE).toList().stream()
                 .reduce((some, others) -> some.thenCombine(others, Boolean::logicalAnd))
                 .orElseThrow();
     }
 
-    private CompletableFuture<Boolean> drain(Queue<Replay> waiting, WindowTables into) {
+    private CompletableFuture<Boolean> drain(
+            Queue<Replay> waiting, WindowTables into, Function<Replay, CompletableFuture<Bytes>> ask) {
         Replay replay = waiting.poll();
         if (replay == null) {
             return CompletableFuture.completedFuture(true);
         }
-        return call(replay.partition(), RECOMPUTE, PATIENCE, replay)
+        return ask.apply(replay)
                 .thenComposeAsync(
                         rows -> add(rows, into, replay.maxBytes())
-                                ? drain(waiting, into)
+                                ? drain(waiting, into, ask)
                                 : CompletableFuture.completedFuture(false),
                         pool)
                 .whenComplete((fit, failure) -> waiting.clear());
@@ -102,8 +114,8 @@ final class Replays {
         }
     }
 
-    private CompletableFuture<Bytes> call(int partition, int method, Duration patience, Object order) {
-        return caller.call(GroupId.partition(partition), method, patience, request(order))
+    CompletableFuture<Bytes> call(int partition, int method, Duration patience, Bytes request) {
+        return caller.call(GroupId.partition(partition), method, patience, request)
                 .exceptionally(error -> {
                     Throwable cause = Futures.cause(error);
                     boolean refused =

@@ -9,34 +9,29 @@ import dev.switchyard.core.revision.Cut;
 import dev.switchyard.core.revision.Order;
 import dev.switchyard.core.revision.Revise;
 import dev.switchyard.core.revision.Target;
+import dev.switchyard.core.revision.Work;
 import dev.switchyard.core.worker.Build;
-import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.api.reads.InvoiceStandingRoute;
-import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.http.Access;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.Request;
 import dev.switchyard.server.http.Response;
 import dev.switchyard.server.http.Route;
-import dev.switchyard.server.ledger.RemoteLedger;
-import dev.switchyard.server.runtime.Pools;
 import dev.switchyard.transport.Futures;
-import dev.switchyard.transport.GroupCaller;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** {@code POST /v1/restate}. A node runs one at a time, on a thread that does nothing else. */
-public final class RestateRoute implements AutoCloseable {
+/** {@code POST /v1/restate}. It starts long work. Before the third cluster version, a node runs one at a time within its call. */
+public final class RestateRoute {
     /** Over a month of minutes. */
     private static final int MAX_WINDOWS = 50_000;
 
@@ -45,34 +40,36 @@ public final class RestateRoute implements AutoCloseable {
 
     private final RemoteRestating node;
     private final LongSupplier seenLogTimeS;
-    private final ExecutorService thread;
+    private final WorkDesk desk;
+    private final WorkRoutes work;
+    private final Executor threads;
     private final Semaphore turn = new Semaphore(1);
 
-    /** @param seenLogTimeS a log time from no later than the arrival of a request that was just read */
-    public RestateRoute(
-            Settings settings,
-            ClusterLink link,
-            LongSupplier seenLogTimeS,
-            RemoteLedger ledger,
-            GroupCaller caller,
-            Executor pool) {
-        this(
-                RemoteRestating.blocking(settings, link, ledger, caller, pool),
-                seenLogTimeS,
-                Pools.start("restating", 1, Thread.MIN_PRIORITY));
-    }
-
-    /** @param thread runs the restatements, as the node's caller */
-    public RestateRoute(RemoteRestating node, LongSupplier seenLogTimeS, ExecutorService thread) {
-        this.node = node;
+    /**
+     * @param seenLogTimeS a log time from no later than the arrival of a request that was just read
+     * @param threads run the checks, and before the third cluster version the restatements, as the node's caller
+     */
+    public RestateRoute(WorkDesk desk, WorkRoutes work, LongSupplier seenLogTimeS, Executor threads) {
+        node = desk.node;
+        this.desk = desk;
+        this.work = work;
         this.seenLogTimeS = seenLogTimeS;
-        this.thread = thread;
+        this.threads = threads;
     }
 
     public List<Route> routes() {
         return List.of(
                 Route.post("/v1/restate", Access.OPERATE, this::post)
-                        .withQuery("from", "to", "tenant", "with", "dry_run", "end_levels", "log_time"),
+                        .withQuery(
+                                "from",
+                                "to",
+                                "tenant",
+                                "with",
+                                "dry_run",
+                                "end_levels",
+                                "log_time",
+                                "no_wait",
+                                "keep_rows"),
                 Route.get(
                         "/v1/restate",
                         Access.OPERATE,
@@ -154,20 +151,42 @@ public final class RestateRoute implements AutoCloseable {
         boolean dryRun = request.flag("dry_run");
         boolean mayEndLevels = request.flag("end_levels");
         long sentS = sentS(request);
-        Supplier<Object> work = () -> {
-            RestateReport report = restatement.run(target, dryRun, mayEndLevels, sentS);
-            if (!request.isAllowed().getAsBoolean()) {
-                throw Obstacle.unsure(RemoteRestating.REVOKED);
-            }
-            return report;
-        };
+        work.requireServed(request);
+        if (request.flag("keep_rows") && !dryRun) {
+            throw Problem.badRequest("'keep_rows' needs dry_run=true");
+        }
+        Supplier<Restatement.Checked> check = () -> restatement.check(target, dryRun, mayEndLevels, sentS);
         return node.requireSameKeys(restatement, target)
-                .thenCompose(
-                        same -> dryRun ? inTurn(work) : afterItsSecond(sentS).thenCompose(passed -> inTurn(work)));
+                .thenCompose(same -> dryRun ? CompletableFuture.completedFuture(null) : afterItsSecond(sentS))
+                .thenCompose(passed -> node.hasLongWork()
+                        ? asLongWork(request, restatement, check)
+                        : inTurn(() -> inOneCall(request, restatement, check.get())));
+    }
+
+    private CompletableFuture<Response> asLongWork(
+            Request request, Restatement restatement, Supplier<Restatement.Checked> check) {
+        return CompletableFuture.supplyAsync(
+                        () -> {
+                            Restatement.Checked checked = check.get();
+                            Work.Kind kind = checked.dryRun() ? Work.Kind.DRY_RUN : Work.Kind.RESTATE;
+                            Work.Asked asked = desk.asked(request, kind, checked.target(), restatement.build());
+                            return desk.adopt(restatement.start(checked, asked), asked);
+                        },
+                        threads)
+                .exceptionallyCompose(RestateRoute::explained)
+                .thenCompose(started -> work.reply(request, started));
+    }
+
+    private static RestateReport inOneCall(Request request, Restatement restatement, Restatement.Checked checked) {
+        RestateReport report = restatement.run(checked);
+        if (!request.isAllowed().getAsBoolean()) {
+            throw Obstacle.unsure(RemoteRestating.REVOKED);
+        }
+        return report;
     }
 
     /** The ledger refuses what was sent in an earlier second than another began in. So none may begin in the second of its sending. */
-    private CompletableFuture<?> afterItsSecond(long sentS) {
+    private CompletableFuture<Void> afterItsSecond(long sentS) {
         return node.ledger
                 .adjustments()
                 .awaitTickAfter(sentS, TICK_PATIENCE)
@@ -217,16 +236,16 @@ public final class RestateRoute implements AutoCloseable {
         return new Target(fromS, untilS, request.visibleTenant());
     }
 
-    private CompletableFuture<Response> inTurn(Supplier<Object> work) {
+    private CompletableFuture<Response> inTurn(Supplier<Object> task) {
         if (!turn.tryAcquire()) {
             throw new Problem(409, "this node is restating already; try again when that is done");
         }
-        return CompletableFuture.supplyAsync(() -> Response.json(work.get()), thread)
+        return CompletableFuture.supplyAsync(() -> Response.json(task.get()), threads)
                 .whenComplete((response, failure) -> turn.release())
                 .exceptionallyCompose(RestateRoute::explained);
     }
 
-    private static CompletableFuture<Response> explained(Throwable failure) {
+    static <T> CompletableFuture<T> explained(Throwable failure) {
         return CompletableFuture.failedFuture(
                 Futures.cause(failure) instanceof Obstacle obstacle
                         ? new Problem(obstacle.isRefusal() ? 409 : 503, String.valueOf(obstacle.getMessage()))
@@ -241,10 +260,5 @@ public final class RestateRoute implements AutoCloseable {
                     + Instant.ofEpochSecond(around.startS()) + " and " + Instant.ofEpochSecond(around.endS()));
         }
         return around.startS();
-    }
-
-    @Override
-    public void close() {
-        thread.shutdownNow();
     }
 }

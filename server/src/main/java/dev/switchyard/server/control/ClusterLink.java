@@ -111,6 +111,11 @@ public interface ClusterLink {
     @Nullable
     Grant authenticate(String token);
 
+    /** Whether a token of that name holds, for work that outlives the request which bore it. */
+    default boolean hasToken(String name) {
+        return true;
+    }
+
     /** A local copy of a job's jar, checked against its hash. */
     CompletableFuture<Path> jar(String sha256);
 

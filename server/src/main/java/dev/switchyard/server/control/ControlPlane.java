@@ -391,6 +391,12 @@ public final class ControlPlane implements ClusterLink, InboxLink, ControlClient
     }
 
     @Override
+    public boolean hasToken(String name) {
+        return copy.get().config().tokens().values().stream()
+                .anyMatch(grant -> grant.name().equals(name));
+    }
+
+    @Override
     public CompletableFuture<Path> jar(String sha256) {
         return jars.get(sha256);
     }

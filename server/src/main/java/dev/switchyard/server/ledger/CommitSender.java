@@ -36,8 +36,9 @@ public final class CommitSender implements AutoCloseable {
         this.ledger = ledger;
         this.failures = failures;
         forMending = new LogForMending(ledger::summary, Loop::nowMs);
-        forFlaws = new LogForFlaws(() ->
-                ledger.adjustments().cut().thenApply(cut -> cut.unfinished().flaws()));
+        forFlaws = new LogForFlaws(() -> ledger.adjustments()
+                .cut()
+                .thenApply(cut -> new LogForFlaws.Needs(cut.unfinished().flaws(), cut.work())));
         loop.every(CommitLine.LOOK_EVERY_MS, () -> lines.values().forEach(CommitLine::refreshIfOld));
     }
 

@@ -49,6 +49,7 @@ public final class LedgerQuestions {
     public void serve(RpcRegistry peerPort) {
         serve(peerPort, LedgerWire.COMMIT, LedgerQuestions::commit);
         AdjustmentQuestions.byMethod().forEach((method, parse) -> serve(peerPort, method, parse));
+        serve(peerPort, RemoteWork.METHOD, RemoteWork::question);
         serve(peerPort, LedgerWire.REPORT, in -> report(in.getJson(ShardReport.class)));
         serve(peerPort, LedgerWire.WINDOWS, in -> windows(WindowsQuery.read(in)));
         serve(peerPort, LedgerWire.TENANT_WINDOW, TenantWindow::question);

@@ -2,24 +2,30 @@ package dev.switchyard.server.ledger;
 
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.revision.Flaw;
+import dev.switchyard.core.revision.Work;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** Keeps a node's logs past their retention while a restatement could still end a {@link Flaw}. Any thread may call it. */
+/** Keeps a node's logs past their retention while a restatement could still end a {@link Flaw}, or some {@link Work} needs them. Any thread may call it. */
 public final class LogForFlaws {
     private static final long ASKS_A_RETENTION = 64;
     private static final long MOST_BETWEEN_ASKS_S = 60;
 
-    private final Supplier<CompletableFuture<List<Flaw>>> ledger;
+    private final Supplier<CompletableFuture<Needs>> ledger;
     private List<Window> spans = List.of();
+    private List<Window> ofWork = List.of();
     private long expiredS;
     private long askedAtS;
     private boolean asking;
 
-    public LogForFlaws(Supplier<CompletableFuture<List<Flaw>>> ledger) {
+    /** @param work what is under way */
+    public record Needs(List<Flaw> flaws, List<Work> work) {}
+
+    public LogForFlaws(Supplier<CompletableFuture<Needs>> ledger) {
         this.ledger = ledger;
     }
 
@@ -37,20 +43,20 @@ public final class LogForFlaws {
             asking = true;
             askedAtS = nowS;
             var unused = ledger.get()
-                    .thenAccept(flaws -> answered(nowS - keptS, flaws))
+                    .thenAccept(needs -> answered(nowS - keptS, needs))
                     .whenComplete((done, failure) -> rest());
         }
         // A restatement may not cut a window.
-        return spans.stream()
-                .filter(span -> span.endS() > nowS - Flaw.LOG_KEPT_S)
+        return Stream.concat(spans.stream().filter(span -> span.endS() > nowS - Flaw.LOG_KEPT_S), ofWork.stream())
                 .mapToLong(span ->
                         Window.containing(settings.largestS(), span.startS()).startS() - 1)
                 .reduce(expiredS, Math::min);
     }
 
-    private synchronized void answered(long expiredWhenAskedS, List<Flaw> flaws) {
+    private synchronized void answered(long expiredWhenAskedS, Needs needs) {
+        ofWork = needs.work.stream().map(work -> work.asked().target().span()).toList();
         expiredS = expiredWhenAskedS;
-        spans = flaws.stream()
+        spans = needs.flaws.stream()
                 .filter(flaw -> !flaw.inherited() && flaw.cells().any())
                 .map(flaw -> flaw.cells().span())
                 .toList();

@@ -235,6 +235,10 @@ public final class RemoteLedger implements LedgerClient {
         return backlog;
     }
 
+    public RemoteWork work() {
+        return new RemoteWork(calls);
+    }
+
     /** The latest time of any event that a restore has brought. Empty while that is awaited. */
     public CompletableFuture<Optional<Long>> inheritedThroughS() {
         return backups().inheritedThroughS();

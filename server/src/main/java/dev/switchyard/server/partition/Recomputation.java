@@ -7,7 +7,6 @@ import dev.switchyard.core.partition.Checkpoint;
 import dev.switchyard.core.partition.PartitionState;
 import dev.switchyard.core.restate.Obstacle;
 import dev.switchyard.core.rows.Commit;
-import dev.switchyard.core.rows.RowShare;
 import dev.switchyard.core.rows.WindowTables;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.worker.Task;
@@ -15,21 +14,53 @@ import dev.switchyard.core.worker.WorkerReport;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.server.worker.WorkerProcess;
 import dev.switchyard.transport.RpcException;
+import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Answers a {@link Replay} from one partition's retained log. It lives on the partition's loop. */
+/** Answers a {@link Replay} from one partition's retained log. It lives on its source's loop. */
 public final class Recomputation implements Feed.Sink {
     private static final long TICK_WAIT_MS = 100;
 
+    /** Where its rows go. */
+    public interface Gatherer {
+        /** Returns false to end the work, with an empty result. */
+        boolean add(long windowStartS, Bytes rows);
+
+        Bytes result();
+
+        /** Whether the worker may hand over more. Any thread may ask. */
+        default boolean hasRoom() {
+            return true;
+        }
+
+        /** The result is encoded {@link WindowTables}, unless those pass the replay's limit. */
+        static Gatherer inMemory(Replay replay) {
+            WindowTables tables = new WindowTables(replay.grainS());
+            return new Gatherer() {
+                @Override
+                public boolean add(long windowStartS, Bytes rows) {
+                    Bytes wanted = replay.rows().of(rows);
+                    if (!wanted.isEmpty()) {
+                        tables.add(windowStartS, wanted);
+                    }
+                    return tables.memoryBytes() <= replay.maxBytes();
+                }
+
+                @Override
+                public Bytes result() {
+                    return tables.encode();
+                }
+            };
+        }
+    }
+
     private final long asOfS;
-    private final long maxBytes;
-    private final RowShare share;
     private final Feed feed;
-    private final WindowTables rows;
+    private final Gatherer rows;
     private final CompletableFuture<Bytes> result;
 
     private Recomputation(
@@ -38,12 +69,10 @@ public final class Recomputation implements Feed.Sink {
             Replay replay,
             long attempt,
             Checkpoint from,
-            long asOfS,
+            Gatherer rows,
             CompletableFuture<Bytes> result) {
-        this.asOfS = asOfS;
-        maxBytes = replay.maxBytes();
-        share = replay.rows();
-        rows = new WindowTables(replay.grainS());
+        asOfS = asOfS(replay);
+        this.rows = rows;
         this.result = result;
         Task task = new Task(Lane.owner(replay.version()), replay.partition(), from.timeS(), attempt, replay.scope());
         feed = new Feed(source, worker, task, this);
@@ -57,6 +86,7 @@ public final class Recomputation implements Feed.Sink {
                 replay,
                 ThreadLocalRandom.current().nextLong(),
                 task -> source.loop().after(TICK_WAIT_MS, task),
+                Gatherer.inMemory(replay),
                 result);
     }
 
@@ -67,16 +97,16 @@ public final class Recomputation implements Feed.Sink {
             Replay replay,
             long attempt,
             Executor later,
+            Gatherer rows,
             CompletableFuture<Bytes> result) {
         try {
             Checkpoint from = checkpointBefore(
                     source.state(), replay.partition(), replay.scope().window().startS());
-            long asOfS = asOfS(replay);
-            if (asOfS <= from.timeS()) { // The log split from another only after that.
-                result.complete(new WindowTables(replay.grainS()).encode());
+            if (asOfS(replay) <= from.timeS()) { // The log split from another only after that.
+                result.complete(rows.result());
                 return;
             }
-            Recomputation recomputation = new Recomputation(source, worker, replay, attempt, from, asOfS, result);
+            Recomputation recomputation = new Recomputation(source, worker, replay, attempt, from, rows, result);
             recomputation.startOnceLogged(source, from, later);
         } catch (RpcException e) {
             result.completeExceptionally(e);
@@ -85,10 +115,14 @@ public final class Recomputation implements Feed.Sink {
 
     /** From a log that reaches to {@link #asOfS}. */
     public static void start(
-            Feed.Entries source, Checkpoint from, Worker worker, Replay replay, CompletableFuture<Bytes> result) {
+            Feed.Entries source,
+            Checkpoint from,
+            Worker worker,
+            Replay replay,
+            Gatherer rows,
+            CompletableFuture<Bytes> result) {
         long attempt = ThreadLocalRandom.current().nextLong();
-        source.onLoop(() ->
-                new Recomputation(source, worker, replay, attempt, from, asOfS(replay), result).feed(source, from));
+        source.onLoop(() -> new Recomputation(source, worker, replay, attempt, from, rows, result).feed(source, from));
     }
 
     /** The last tick that it needs. The rows of a backfill come with the tick after it. */
@@ -119,32 +153,34 @@ public final class Recomputation implements Feed.Sink {
     public static Checkpoint checkpointBefore(PartitionState state, int partition, long windowStartS) {
         Checkpoint from = state.checkpointOrStartFor(Math.max(0, windowStartS - 1));
         if (from == null) {
-            throw new RpcException(
-                    RpcException.Kind.FAILED,
-                    "log " + partition + " is kept only from " + Instant.ofEpochSecond(state.oldestS()));
+            throw trimmed(partition, state.oldestS());
         }
         return from;
     }
 
+    public static RpcException trimmed(int partition, long oldestS) {
+        return new RpcException(
+                RpcException.Kind.FAILED, "log " + partition + " is kept only from " + Instant.ofEpochSecond(oldestS));
+    }
+
     @Override
     public boolean hasRoom() {
-        return !result.isDone();
+        return !result.isDone() && rows.hasRoom();
     }
 
     @Override
     public void committed(Commit chunk) {
-        if (!result.isDone()) {
+        try {
             for (Commit.Block block : chunk.blocks()) {
-                Bytes wanted = share.of(block.rows());
-                if (!wanted.isEmpty()) {
-                    rows.add(block.windowStartS(), wanted);
+                if (!result.isDone() && !rows.add(block.windowStartS(), block.rows())) {
+                    result.complete(Bytes.EMPTY);
                 }
             }
-            if (rows.memoryBytes() > maxBytes) {
-                result.complete(Bytes.EMPTY);
-            } else if (chunk.last() && chunk.toS() >= asOfS) {
-                result.complete(rows.encode());
+            if (!result.isDone() && chunk.last() && chunk.toS() >= asOfS) {
+                result.complete(rows.result());
             }
+        } catch (UncheckedIOException e) {
+            result.completeExceptionally(e);
         }
     }
 
@@ -153,7 +189,7 @@ public final class Recomputation implements Feed.Sink {
         result.completeExceptionally(new RpcException(
                 RpcException.Kind.FAILED,
                 stuck == null
-                        ? "its worker died, or the log was trimmed meanwhile"
+                        ? Obstacle.WORKER_DIED + ", or the log was trimmed meanwhile"
                         : Obstacle.JOB_FAILS + stuck.id() + " of " + stuck.tenant() + ": " + stuck.error()));
     }
 }

@@ -22,6 +22,9 @@ public final class SideWorkers {
     /** Of code that no version runs yet. It bills nothing, so nothing is in doubt if it adds late. */
     public static final String TRIAL_ID = Build.id("+trial", 0);
 
+    /** The name of those whose threads give way to live traffic. */
+    static final String YIELDING = "replay";
+
     /** A backfill comes in many small steps, and a JVM's start costs more than any of them. */
     private static final long LINGER_S = 20;
 
@@ -39,6 +42,7 @@ public final class SideWorkers {
         }
     }
 
+    private final String name;
     private final Settings settings;
     private final ClusterLink link;
     private final LateUses lateUses;
@@ -46,7 +50,14 @@ public final class SideWorkers {
     private final Executor starter;
     private final Map<Build, Shared> running = new HashMap<>();
 
-    SideWorkers(Settings settings, ClusterLink link, LateUses lateUses, UnmatchedEvents unmatched, Executor starter) {
+    SideWorkers(
+            String name,
+            Settings settings,
+            ClusterLink link,
+            LateUses lateUses,
+            UnmatchedEvents unmatched,
+            Executor starter) {
+        this.name = name;
         this.unmatched = unmatched;
         this.lateUses = lateUses;
         this.settings = settings;
@@ -90,7 +101,7 @@ public final class SideWorkers {
                 path -> {
                     try {
                         return new WorkerProcess(
-                                "side",
+                                name,
                                 settings,
                                 build,
                                 path,

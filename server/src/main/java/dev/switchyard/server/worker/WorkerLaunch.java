@@ -54,6 +54,9 @@ final class WorkerLaunch {
                 // The JVM's own messages would land in the pipe.
                 "-XX:+DisplayVMOutputToStderr",
                 "-Xlog:disable"));
+        if (name.equals(SideWorkers.YIELDING)) {
+            command.add("-XX:JavaPriority5_To_OSPriority=8"); // As the node's own lowest threads.
+        }
         command.addAll(tuning(build, Runtime.getRuntime().availableProcessors()));
         command.addAll(
                 List.of("-cp", ownJarsFirst(System.getProperty("java.class.path")), WorkerMain.class.getName(), name));

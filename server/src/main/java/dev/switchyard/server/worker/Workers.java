@@ -44,7 +44,16 @@ public final class Workers implements AutoCloseable {
     }
 
     public SideWorkers side(ClusterLink link, Executor starter) {
-        SideWorkers side = new SideWorkers(settings, link, lateUses, unmatched, starter);
+        return side("side", link, starter);
+    }
+
+    /** For work that takes all the CPU it can get, and must leave live traffic its own. */
+    public SideWorkers yielding(ClusterLink link, Executor starter) {
+        return side(SideWorkers.YIELDING, link, starter);
+    }
+
+    private SideWorkers side(String name, ClusterLink link, Executor starter) {
+        SideWorkers side = new SideWorkers(name, settings, link, lateUses, unmatched, starter);
         loop.every(1000, side::watch);
         return side;
     }

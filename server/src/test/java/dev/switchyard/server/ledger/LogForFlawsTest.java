@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.revision.Cells;
 import dev.switchyard.core.revision.Flaw;
+import dev.switchyard.core.revision.Target;
 import dev.switchyard.core.revision.Tenants;
+import dev.switchyard.core.revision.Work;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
 import java.util.List;
@@ -21,7 +23,8 @@ class LogForFlawsTest {
     private static final Cells MINUTE = Cells.of(new Window(60, HOUR_S + 600), Tenants.ALL);
     private static final Flaw MENDABLE = new Flaw(Flaw.Cause.LATE_ADDITION, MINUTE, false, "v1");
 
-    private CompletableFuture<List<Flaw>> answer = new CompletableFuture<>();
+    private CompletableFuture<LogForFlaws.Needs> answer = new CompletableFuture<>();
+    private List<Work> work = List.of();
     private final LogForFlaws log = new LogForFlaws(() -> answer);
 
     @Test
@@ -38,6 +41,17 @@ class LogForFlawsTest {
     }
 
     @Test
+    void theLogOfWorkStaysWhileThatIsUnderWayHoweverOldItIs() {
+        Work.Asked asked = new Work.Asked(
+                1, Work.Kind.DRY_RUN, new Target(HOUR_S + 60, HOUR_S + 120, null), "v1", false, false, "ana", "c");
+        work = List.of(new Work(asked, 1, 1, 0, new Work.Progress(1, HOUR_S + 60, 0, 0, 0, 0), null, null, null));
+        assertThat(neededAt(LATER_S + Flaw.LOG_KEPT_S)).isEqualTo(HOUR_S - 1);
+
+        work = List.of();
+        assertThat(neededAt(LATER_S + 2 * Flaw.LOG_KEPT_S)).isEqualTo(LATER_S + 2 * Flaw.LOG_KEPT_S - KEPT_S);
+    }
+
+    @Test
     void nothingMoreExpiresWhileTheFlawsAreNotKnown() {
         long beforeS = neededAt(LATER_S);
         answer = CompletableFuture.failedFuture(new IllegalStateException("down"));
@@ -48,7 +62,7 @@ class LogForFlawsTest {
     }
 
     private long neededAt(long nowS, Flaw... flaws) {
-        answer = CompletableFuture.completedFuture(List.of(flaws));
+        answer = CompletableFuture.completedFuture(new LogForFlaws.Needs(List.of(flaws), work));
         return log.neededAfterS(nowS, new Retention(KEPT_S, Map.of()), SETTINGS);
     }
 }

@@ -21,8 +21,8 @@ class SideWorkersTest {
 
     @Test
     void aWorkerThatLingersKeepsNoRowsOfItsLastUser(@TempDir Path data) {
-        SideWorkers side =
-                new SideWorkers(SETTINGS, null, new LateUses(data), new UnmatchedEvents(() -> 0), Runnable::run);
+        SideWorkers side = new SideWorkers(
+                "side", SETTINGS, null, new LateUses(data), new UnmatchedEvents(() -> 0), Runnable::run);
         CompletableFuture<byte[]> until = new CompletableFuture<>();
         try (WorkerProcess worker = side.lease(STOCK, until).join()) {
             until.complete(new byte[1]);
@@ -37,8 +37,8 @@ class SideWorkersTest {
 
     @Test
     void theEntriesOfAClosedRunDoNotWaitForASlowWorker(@TempDir Path data) throws Exception {
-        SideWorkers side =
-                new SideWorkers(SETTINGS, null, new LateUses(data), new UnmatchedEvents(() -> 0), Runnable::run);
+        SideWorkers side = new SideWorkers(
+                "side", SETTINGS, null, new LateUses(data), new UnmatchedEvents(() -> 0), Runnable::run);
         List<ProcessHandle> before = ProcessHandle.current().children().toList();
         try (WorkerProcess worker = side.lease(STOCK, new CompletableFuture<>()).join()) {
             pauseNewChild(before);
@@ -76,8 +76,8 @@ class SideWorkersTest {
 
     @Test
     void aWorkerThatStopsRespondingIsReplaced(@TempDir Path data) throws Exception {
-        SideWorkers side =
-                new SideWorkers(SETTINGS, null, new LateUses(data), new UnmatchedEvents(() -> 0), Runnable::run);
+        SideWorkers side = new SideWorkers(
+                "side", SETTINGS, null, new LateUses(data), new UnmatchedEvents(() -> 0), Runnable::run);
         List<ProcessHandle> before = ProcessHandle.current().children().toList();
         try (WorkerProcess paused = side.lease(STOCK, new CompletableFuture<>()).join()) {
             ProcessHandle child = pauseNewChild(before);

@@ -61,6 +61,8 @@ public final class Restatements {
         /** It was told that nothing has changed. */
         public void refused() {
             attempts.remove(this);
+            endedMs = world.nowMs();
+            refused.add(this);
         }
 
         /** It has failed, or its node has crashed. Any part of it may be recorded. */
@@ -87,6 +89,7 @@ public final class Restatements {
     private final World world;
     private final Settings settings;
     private final List<Attempt> attempts = new ArrayList<>();
+    private final List<Attempt> refused = new ArrayList<>();
 
     Restatements(World world, Settings settings) {
         this.world = world;
@@ -106,6 +109,10 @@ public final class Restatements {
                 attempts.add(new Attempt(old, old.done && old.endedMs < cut.beganMs()));
             }
         }
+        // It was under way in the cut, and goes on there without whatever ended it afterwards.
+        lost.refused.stream()
+                .filter(old -> old.beganMs <= cut.endedMs() && old.endedMs >= cut.beganMs())
+                .forEach(old -> attempts.add(new Attempt(old, false)));
     }
 
     /** For {@code restate --later-backfills}, which changes no total. */

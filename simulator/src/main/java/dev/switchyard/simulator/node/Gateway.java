@@ -10,16 +10,19 @@ import dev.switchyard.core.restate.RestateHost;
 import dev.switchyard.core.spill.HeapFiles;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Encoder;
-import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Settings;
 import dev.switchyard.server.api.reads.AdjustedRowsRoute;
 import dev.switchyard.server.api.reads.AmbiguousKeys;
 import dev.switchyard.server.api.reads.ReadServices;
 import dev.switchyard.server.api.reads.RowReads;
 import dev.switchyard.server.api.reads.UsageRoute;
+import dev.switchyard.server.audit.AuditRoute;
 import dev.switchyard.server.audit.BacklogRoute;
+import dev.switchyard.server.audit.KeptSweeps;
 import dev.switchyard.server.audit.RemoteRestating;
 import dev.switchyard.server.audit.RestateRoute;
+import dev.switchyard.server.audit.WorkDesk;
+import dev.switchyard.server.audit.WorkRoutes;
 import dev.switchyard.server.control.ClusterLink;
 import dev.switchyard.server.http.Problem;
 import dev.switchyard.server.http.Request;
@@ -42,20 +45,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 
 /** A real node's code for invoices, restating and backups, from its HTTP routes down, on one life of a simulated node. */
 final class Gateway {
 
-    /** Small ones make several pieces of a short span, between which a run can fail. */
+    /** Small ones make several sweeps and pieces of a short span, between which a run can fail. */
     private static final List<RestateHost.Limits> LIMITS = List.of(
             new RestateHost.Limits(32 << 20),
-            new RestateHost.Limits(32 << 20, 1, 2000),
-            new RestateHost.Limits(32 << 20, 1, 2));
+            new RestateHost.Limits(32 << 20, 1, 2000, 0),
+            new RestateHost.Limits(32 << 20, 1, 2, 0));
 
     final LogForMending forMending;
     final Inheritance inheritance;
     final LateEventsNode late;
+    final KeptSweeps sweeps;
+    final RemoteRestating restating;
 
     private final Node node;
     private final World world;
@@ -82,8 +88,15 @@ final class Gateway {
                         new AmbiguousKeys(world::nowMs),
                         () -> node.timeline().routing().clusterVersion()),
                 readers);
-        RemoteRestating restating = new RemoteRestating(
-                settings, link(), ledger, calls, atOnce, world.oneOf(LIMITS), new RemoteRestating.Caller() {
+        restating = new RemoteRestating(
+                settings,
+                link(),
+                ledger,
+                calls,
+                atOnce,
+                new HeapFiles(),
+                world.oneOf(LIMITS),
+                new RemoteRestating.Caller() {
                     @Override
                     public <T> T await(CompletableFuture<T> answer) {
                         return world.scripts.await(answer);
@@ -98,11 +111,18 @@ final class Gateway {
         routes.addAll(new AdjustedRowsRoute(ledger, settings).routes(reads));
         routes.add(BacklogRoute.of(ledger, calls, atOnce));
         routes.addAll(new BackupRoutes(node.cluster.charter, link(), ledger).routes(reads));
-        routes.addAll(new RestateRoute(
-                        restating,
-                        () -> node.timeline().timeS(),
-                        new NoThreads(task -> world.scripts.start(node.machine, task)))
-                .routes());
+        Executor scripts = task -> world.scripts.start(node.machine, task);
+        WorkDesk desk =
+                new WorkDesk(restating, node.cluster.charter.clusterId(), token -> true, scripts, node::isOnDuty);
+        WorkRoutes work = new WorkRoutes(restating);
+        routes.addAll(work.routes());
+        routes.addAll(new RestateRoute(desk, work, () -> node.timeline().timeS(), scripts).routes());
+        routes.add(new AuditRoute(desk, work, scripts, scripts).route());
+        sweeps = new KeptSweeps(node.port(), new HeapFiles(), calls, task -> node.machine.after(0, task), 2);
+        node.machine.every(WorkDesk.LOOK_EVERY_MS, () -> true, () -> {
+            desk.look();
+            sweeps.dropIdle();
+        });
         forMending = new LogForMending(ledger::summary, world::nowMs);
         inheritance = new Inheritance(node.cluster.charter, ledger::inheritedThroughS);
         mender = new Mender(restating);
@@ -144,7 +164,7 @@ final class Gateway {
     }
 
     void mendIfOnDuty() {
-        if (!mending && node.replicaOf(GroupId.partition(0)).isLeading() && mender.isDue(world.nowMs())) {
+        if (!mending && node.isOnDuty() && mender.isDue(world.nowMs())) {
             mending = true;
             world.scripts.start(node.machine, () -> {
                 mender.mendAll(world::nowMs)

@@ -9,6 +9,7 @@ import dev.switchyard.core.control.cluster.Inboxes;
 import dev.switchyard.core.control.cluster.Member;
 import dev.switchyard.core.control.cluster.Retention;
 import dev.switchyard.core.partition.Vouchers;
+import dev.switchyard.core.restate.RestateHost;
 import dev.switchyard.core.timeline.Advance;
 import dev.switchyard.core.timeline.Hold;
 import dev.switchyard.core.timeline.Lane;
@@ -178,6 +179,17 @@ public final class Node {
     /** The reply never comes if the node crashes first. */
     public void handle(ApiCall call, Consumer<ApiCall.Reply> reply) {
         gateway().handle(call, reply);
+    }
+
+    /** Whether it mends, and takes over work that has fallen silent. */
+    public boolean isOnDuty() {
+        return cluster.replicasOf(GroupId.partition(0)).stream()
+                .anyMatch(replica -> replicas.contains(replica) && replica.isLeading());
+    }
+
+    /** For a script on its machine. */
+    public RestateHost restateHost() {
+        return gateway().restating;
     }
 
     void onTimeline(Runnable reader) {

@@ -324,7 +324,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
     }
 
     /** In a side worker, which no patch ends. */
-    void replay(Replay replay, CompletableFuture<Bytes> rows) {
+    void replay(Replay replay, Recomputation.Gatherer gatherer, CompletableFuture<Bytes> rows) {
         if (lanes == null || node.deadWorkers.contains(replay.version())) {
             rows.completeExceptionally(new RpcException(RpcException.Kind.FAILED, "its worker died"));
         } else {
@@ -334,6 +334,7 @@ public final class PartitionReplica extends Replica<PartitionReplica.Snapshot> {
                     replay,
                     world.random.nextLong(),
                     task -> machine.after(100, task),
+                    gatherer,
                     rows);
         }
     }

@@ -5,8 +5,10 @@ import dev.switchyard.core.backup.LogDue;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Widths;
+import dev.switchyard.server.audit.KeptSweeps;
 import dev.switchyard.server.audit.LedLogs;
 import dev.switchyard.server.audit.LogQuestions;
+import dev.switchyard.server.audit.SweptRows;
 import dev.switchyard.server.ledger.LedgerQuestions;
 import dev.switchyard.server.ledger.Question;
 import dev.switchyard.server.partition.Recomputation;
@@ -24,7 +26,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Answers other nodes' {@link Calls} from one node's replicas, with the handlers of a real node. */
-final class PeerPort implements LedLogs {
+final class PeerPort implements LedLogs, KeptSweeps.Logs {
     /** A simulated call is given up soon after. */
     private static final long MOST_WAIT_MS = 2000;
 
@@ -37,6 +39,7 @@ final class PeerPort implements LedLogs {
         this.node = node;
         new LedgerQuestions(this::ask).serve(handlers::put);
         LogQuestions.serve(handlers::put, this);
+        handlers.put(KeptSweeps.METHOD, ask -> node.gateway().sweeps.answer(ask));
         handlers.put(LateEventsNode.METHOD, question -> node.gateway().late.desk.answer(question));
     }
 
@@ -121,8 +124,14 @@ final class PeerPort implements LedLogs {
     @Override
     public CompletableFuture<Bytes> replay(Replay replay, Duration patience) {
         CompletableFuture<Bytes> rows = new CompletableFuture<>();
-        node.machine.after(0, () -> log(replay.partition()).replay(replay, rows));
+        node.machine.after(
+                0, () -> log(replay.partition()).replay(replay, Recomputation.Gatherer.inMemory(replay), rows));
         return rows;
+    }
+
+    @Override
+    public void sweep(Replay whole, SweptRows rows, CompletableFuture<Bytes> result) {
+        node.machine.after(0, () -> log(whole.partition()).replay(whole, rows, result));
     }
 
     @Override

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.switchyard.core.control.Grant;
 import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.core.revision.WorkStatus;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.WorkerReport;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param archivedThrough it has all that were accepted before this one; null if there is no archive, or until that is known
  * @param ramp the last ramp, also when it has ended
  * @param guards those that have unsealed windows, also after their plans have ended
+ * @param work the restatements, dry runs and audits that are under way. Release 0.6 refuses the field, so it is left out if there are none, as always before cluster version 3.
  * @param ledgerFull why workers are held back, if they are
  */
 public record Status(
@@ -57,6 +59,10 @@ public record Status(
         List<Guard> guards,
         List<SealingWait> sealingWaits,
         List<Stuck> stuck,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<WorkStatus> work,
+
         @Nullable String ledgerFull,
         List<LaneLag> lanes,
         List<Node> nodes,

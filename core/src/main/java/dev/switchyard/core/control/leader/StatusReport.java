@@ -120,6 +120,7 @@ public record StatusReport(
                 holds == null ? List.of() : holds.guards(),
                 holds == null ? List.of() : holds.waits(),
                 stuck(),
+                ledger == null ? List.of() : ledger.work(),
                 ledger != null && ledger.memory().holding() ? ledgerFull(ledger.memory()) : null,
                 ledger == null ? List.of() : lanes(ledger),
                 nodes,

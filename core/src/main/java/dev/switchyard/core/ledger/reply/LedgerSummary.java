@@ -1,8 +1,10 @@
 package dev.switchyard.core.ledger.reply;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.switchyard.core.revision.Order;
+import dev.switchyard.core.revision.WorkStatus;
 import dev.switchyard.core.timeline.Lane;
 import dev.switchyard.protocol.Window;
 import java.util.List;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param toMend the backfills that recomputes have yet to restate
  * @param levelsInDoubt why the levels of all windows to come may be wrong, if they may
  * @param openFlaws a few that an operator can end, in words
+ * @param work what is under way, from the third cluster version on
  */
 public record LedgerSummary(
         long timeS,
@@ -32,8 +35,11 @@ public record LedgerSummary(
         long refusedCommits,
         Memory memory,
         @Nullable String levelsInDoubt,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> openFlaws) {
-    /** With no flaws. */
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<String> openFlaws,
+
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<WorkStatus> work) {
+    /** With no flaws and no work. */
     public LedgerSummary(
             long timeS,
             long epoch,
@@ -58,6 +64,7 @@ public record LedgerSummary(
                 refusedCommits,
                 memory,
                 levelsInDoubt,
+                List.of(),
                 List.of());
     }
 

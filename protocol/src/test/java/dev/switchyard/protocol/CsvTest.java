@@ -1,4 +1,4 @@
-package dev.switchyard.connectors;
+package dev.switchyard.protocol;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.switchyard.connectors;
+package dev.switchyard.protocol;
 
 /** Cells of RFC 4180 files. */
 public final class Csv {
