@@ -8,19 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.switchyard.client.api.ClusterApi;
 import dev.switchyard.core.revision.WorkStatus;
-import dev.switchyard.job.Event;
-import dev.switchyard.job.Job;
-import dev.switchyard.job.Meters;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -38,27 +33,11 @@ class LongWorkTest {
     @TempDir
     Path folder;
 
-    /** Bills 10 for each event. Over those of the tenant {@code slow} it takes a second each, until the file {@code signal} exists. */
-    public static final class Gated implements Job {
-        private Path signal = Path.of("");
-
-        @Override
-        public void configure(Map<String, String> settings) {
-            signal = Path.of(settings.get("signal"));
-        }
-
-        @Override
-        public void process(Event event, Meters meters) {
-            LockSupport.parkNanos(Files.exists(signal) || !event.tenant().startsWith("slow") ? 0 : 1_000_000_000);
-            meters.add("calls", BigDecimal.TEN);
-        }
-    }
-
     @Test
     void aRestatementOutlivesItsCommandAndItsNodeAndGoesOnWhereItWas() throws IOException {
         Window early = backfilled("quick", 1, 1800);
         Window late = backfilled("slow", 200, 600);
-        deployGated("gated");
+        deploySlow("gated");
         String[] restate = {
             "restate", "--from", "" + start(early), "--to", "" + end(late), "--with", "gated", "--no-wait"
         };
@@ -96,7 +75,7 @@ class LongWorkTest {
     @Test
     void aDryRunCanBeStopped() {
         Window large = backfilled("slow2", 200, 2400);
-        deployGated("stopped");
+        deploySlow("stopped");
         String id = CLUSTER.done(
                         "restate",
                         "--from",
@@ -171,9 +150,14 @@ class LongWorkTest {
                 .contains("not final");
     }
 
-    private void deployGated(String version) {
+    private void deploySlow(String version) {
         CLUSTER.done(
-                "deploy", version, "--jar", CLUSTER.jar(Gated.class), "--set", "signal=" + folder.resolve("signal"));
+                "deploy",
+                version,
+                "--jar",
+                CLUSTER.jar(RestateAccessTest.Slow.class),
+                "--set",
+                "signal=" + folder.resolve("signal"));
     }
 
     private static WorkStatus running(String id) {
