@@ -7,6 +7,7 @@ import dev.switchyard.core.control.cluster.Roster;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Decoder;
 import dev.switchyard.protocol.GroupId;
+import dev.switchyard.raft.Replica;
 import dev.switchyard.server.NodeConfig;
 import dev.switchyard.transport.Failures;
 import dev.switchyard.transport.Loops;
@@ -171,12 +172,25 @@ final class Poller implements AutoCloseable {
             // The more nodes search at once, the less often each one does.
             searchAtMs =
                     nowMs + ThreadLocalRandom.current().nextInt(roster.seats().size());
-            roster.members(roster.placesOf(GroupId.CONTROL)).forEach(member -> poll(moved.addressOf(member)));
+            roster.members(mayLead(roster)).forEach(member -> poll(moved.addressOf(member)));
         }
         if (quietMs() >= LATE_MS && nowMs >= peekAtMs) {
             peekAtMs = nowMs + PEEK_EVERY_MS;
             peek();
         }
+    }
+
+    /**
+     * A move that was given up may have gone through, so control's leader may be on a node where the roster has no replica. Only
+     * heartbeats can put the roster right, so those who know better must send it theirs.
+     */
+    private List<String> mayLead(Roster roster) {
+        Replica own = steward.replicas().get(GroupId.CONTROL);
+        return Stream.concat(
+                        roster.placesOf(GroupId.CONTROL).stream(),
+                        own == null ? Stream.empty() : own.status().nodes().stream())
+                .distinct()
+                .toList();
     }
 
     /** A heartbeat would make a removed node join again, so one that has been away first asks for the members. */

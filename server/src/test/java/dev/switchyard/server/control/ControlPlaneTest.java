@@ -79,6 +79,7 @@ class ControlPlaneTest {
     private CompletableFuture<Void> known;
     private final Map<Integer, Bytes> sent = new ConcurrentHashMap<>();
     private final BlockingQueue<Located> located = new LinkedBlockingQueue<>();
+    private final BlockingQueue<String> polled = new LinkedBlockingQueue<>();
     private Set<GroupId> askedFor = Set.of();
     private Map<GroupId, Replica> held = Map.of();
 
@@ -227,10 +228,30 @@ class ControlPlaneTest {
     @Test
     void aReplicaThatWaitsForNobodyIsToldWhereItsGroupIs() throws Exception {
         peersKnowControlElsewhere(Map.of());
-        var status = new ReplicaStatus(GroupId.CONTROL, false, null, 0, -1, List.of(), List.of(), false, false);
-        held = Map.of(GroupId.CONTROL, (Replica) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Replica.class}, (proxy, method, arguments) -> status));
+        hold(new ReplicaStatus(GroupId.CONTROL, false, null, 0, -1, List.of(), List.of(), false, false));
         assertThat(firstOf(located)).isEqualTo(new Located(GroupId.CONTROL, List.of("n1", "n2", "n3")));
+    }
+
+    @Test
+    void controlsLeaderGetsAHeartbeatThoughTheMoveToItsNodeWasGivenUp() throws Exception {
+        peersKnowControlElsewhere(Map.of());
+        hold(new ReplicaStatus(GroupId.CONTROL, true, "n0", 3, 9, List.of("n0", "n1", "n2"), List.of(), true, false));
+        ControlPlane plane = start("a", true);
+        try (plane) {
+            known.get(20, TimeUnit.SECONDS);
+            polled.clear();
+            List<String> searched = new ArrayList<>();
+            while (searched.size() < 12) {
+                searched.add(polled.poll(20, TimeUnit.SECONDS));
+            }
+            // The first search may have begun with the charter's places.
+            assertThat(searched.subList(6, 12)).contains(FOUNDERS.get(0).peerAddress());
+        }
+    }
+
+    private void hold(ReplicaStatus status) {
+        held = Map.of(status.group(), (Replica) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Replica.class}, (proxy, method, arguments) -> status));
     }
 
     private void peersKnowControlElsewhere(Map<GroupId, List<String>> moves) {
@@ -424,6 +445,9 @@ class ControlPlaneTest {
                 return word == null
                         ? unreachable()
                         : CompletableFuture.completedFuture(Methods.pack(new Founder.Answer(node, word)));
+            }
+            if (method == Methods.POLL) {
+                polled.add(address);
             }
             if (method == Methods.MOVED) {
                 return CompletableFuture.completedFuture(Methods.pack(peersCall));
