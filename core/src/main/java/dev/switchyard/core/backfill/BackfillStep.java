@@ -8,6 +8,7 @@ import dev.switchyard.core.ledger.reply.GuardedSides;
 import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.rows.RowReader;
 import dev.switchyard.core.rows.RowTable;
+import dev.switchyard.core.spill.Page;
 import dev.switchyard.core.timeline.BucketSet;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.ClusterVersion;
@@ -29,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * time uses it.
  */
 final class BackfillStep {
+    private static final int MOST_BLOCK_BYTES = 256 * 1024;
+
     /** @param build null for the version's present one */
     private record Biller(
             Window window,
@@ -189,10 +192,19 @@ final class BackfillStep {
         List<AdjustmentBlock> result = new ArrayList<>();
         for (Account account : accounts.values()) {
             List<AdjustmentBlock> made = adjustmentsOf(account, soFar.getOrDefault(account.window, WindowSoFar.EMPTY));
-            result.addAll(made);
+            made.forEach(block -> result.addAll(inPieces(block)));
             result.addAll(dropped(account, made));
         }
         return new AdjustmentList(result, leeway);
+    }
+
+    /** A distinct row's adjustment lists its members, and readers hold one whole. A row may have any number of adjustments. */
+    private static List<AdjustmentBlock> inPieces(AdjustmentBlock block) {
+        return block.rows().length() <= MOST_BLOCK_BYTES
+                ? List.of(block)
+                : Page.pieces(block.rows(), MOST_BLOCK_BYTES).toList().stream()
+                        .flatMap(rows -> AdjustmentBlock.backfilled(block.window(), block.version(), rows).stream())
+                        .toList();
     }
 
     /** A recompute must also find the backfills that made no row. */

@@ -113,6 +113,9 @@ class BackfillerTest implements Backfiller.Host {
     private long nowMs;
     private long recorded;
     private int failures;
+    /** About how many rows the runs that fit have made. */
+    private int computed;
+
     private boolean namesBucket;
     private GuardedSides.Certainty certainty = GuardedSides.Certainty.EXACT;
     private int meterCount = METERS;
@@ -503,16 +506,28 @@ class BackfillerTest implements Backfiller.Host {
     @Test
     void aStepEndsBeforeAnEntryThatMustBeDivided() {
         meterCount = 1;
-        limits = new BackfillLimits(1 << 19, 10_000, 1 << 18, 200_000, 4);
-        for (int size : new int[] {100, 1, 1, 100, 2, 100}) {
-            backfill(size);
-        }
+        limits = new BackfillLimits(1 << 19, 10_000, 1 << 18, 2 << 20, 4);
+        backfill(40);
+        backfill(100);
+        // An epoch ends the step at once, here while the second entry is computed in part.
+        runUntil(() -> computed > 60);
+        timeline = timeline.withEpoch(Map.of("v1", BucketSet.ALL), Map.of(), SETTINGS);
+        runUntil(this::isDone);
 
-        for (int second = 0; second < 10; second++, nowMs += 1_000) {
-            settle();
-        }
+        assertThat(billed().values()).hasSize(140).containsOnly(1L);
+    }
 
-        assertThat(billed().values()).hasSize(304).containsOnly(1L);
+    @Test
+    void oneBucketsManyRowsAreRecordedInBlocksThatAReaderCanHold() {
+        backfill(Stream.iterate(0, i -> i + 1)
+                .map(i -> "t" + i)
+                .filter(name -> Partitioner.bucket(name) == 0)
+                .limit(30)
+                .toList());
+        runUntil(this::isDone);
+
+        assertThat(book.adjustments().blocksAfter(0)).allMatch(block -> block.bytes() < 300_000);
+        assertThat(adjustments()).hasSize(30 * METERS);
     }
 
     /** The deposed leader's step is shorter than the one that it overtakes. */
@@ -814,6 +829,8 @@ class BackfillerTest implements Backfiller.Host {
         }
         try {
             List<Commit> made = chunks(run.version(), run.task(), run.from(), run.entries(), poisoned);
+            computed +=
+                    BackfillRun.rowBytes(made) <= run.mostRowBytes() ? (int) (BackfillRun.rowBytes(made) / 1_000) : 0;
             calls.add(() -> chunks.accept(made));
         } catch (UnsupportedOperationException e) {
             failures++;
