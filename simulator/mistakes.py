@@ -628,6 +628,10 @@ MISTAKES = {
     "inbox: giving it up lets time go before its span is marked": [
         ("InboxRules", "begun && (command.marked()", "(command.marked()"),
     ],
+    "inbox: an entry that was sorted before a split is delivered as it is": [
+        ("Contents", "!homes.equals(entry.sortedBy)", "entry.sortedBy == null"),
+        ("Contents", "entry -> homes.equals(entry.sortedBy)", "entry -> entry.sortedBy != null"),
+    ],
     "inbox: it stores what is too early for its home": [
         ("InboxLeader", "timeS + host.settings().maxFutureS()", "timeS + host.settings().maxFutureS() + 3"),
     ],

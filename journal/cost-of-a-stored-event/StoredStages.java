@@ -67,11 +67,12 @@ public final class StoredStages {
                 packer.keep(all);
                 ns[2][round] += lap();
                 if (i % perEntry == 0) {
-                    if (sortsFirst) packer.takeSorted(sorter, homes).forEach((home, runs) -> {
+                    if (sortsFirst) packer.sorted(sorter, homes).forEach((home, runs) -> {
                         entries.addAll(runs);
                         byHome.computeIfAbsent(home, first -> new ArrayList<>()).addAll(runs);
                     });
                     else entries.add(packer.take());
+                    packer.clear();
                     ns[3][round] += lap();
                 }
             }

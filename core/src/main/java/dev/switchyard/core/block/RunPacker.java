@@ -109,14 +109,12 @@ public final class RunPacker {
         return run;
     }
 
-    /** The same by log. */
-    public Map<Integer, List<Bytes>> takeSorted(RunSorter sorter, Partitioner homes) {
-        Map<Integer, List<Bytes>> runs = sorter.sort(kept, homes);
-        clear();
-        return runs;
+    /** The same by log. It goes on keeping them until {@link #take} or {@link #clear}. */
+    public Map<Integer, List<Bytes>> sorted(RunSorter sorter, Partitioner homes) {
+        return sorter.sort(kept, homes);
     }
 
-    private void clear() {
+    public void clear() {
         kept.clear();
         keptWeight = 0;
     }

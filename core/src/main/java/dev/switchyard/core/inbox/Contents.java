@@ -23,6 +23,9 @@ record Contents(List<Bytes> runs, @Nullable Partitioner sortedBy, Map<Integer, L
     /** Leaves room for {@link Delivery#dated}. */
     private static final int MOST_RUN_BYTES = EventFormat.MAX_RUN_BYTES - 2 * Long.BYTES;
 
+    /** Each run repeats the keys that its events have, and with very long ones the runs could outgrow the log's limit for an entry. */
+    private static final int MOST_SORTED_BYTES = 2 << 20;
+
     static Contents of(List<Bytes> runs) {
         return new Contents(runs, null, Map.of());
     }
@@ -32,11 +35,15 @@ record Contents(List<Bytes> runs, @Nullable Partitioner sortedBy, Map<Integer, L
     }
 
     static Contents take(RunPacker events, Partitioner homes, RunSorter sorter, int leastForAHome) {
-        if (events.count() < leastForAHome * homes.logs()) {
-            return of(List.of(events.take()));
+        if (events.count() >= leastForAHome * homes.logs()) {
+            Map<Integer, List<Bytes>> byHome = events.sorted(sorter, homes);
+            List<Bytes> runs = byHome.values().stream().flatMap(List::stream).toList();
+            if (runs.stream().mapToLong(Bytes::length).sum() <= MOST_SORTED_BYTES) {
+                events.clear();
+                return new Contents(runs, homes, byHome);
+            }
         }
-        Map<Integer, List<Bytes>> byHome = events.takeSorted(sorter, homes);
-        return new Contents(byHome.values().stream().flatMap(List::stream).toList(), homes, byHome);
+        return of(List.of(events.take()));
     }
 
     /** By home, the runs that it needs. */

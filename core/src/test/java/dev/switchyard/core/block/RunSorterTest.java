@@ -87,9 +87,10 @@ class RunSorterTest {
         Map<Integer, List<Bytes>> sorted = new TreeMap<>();
         for (int entry = 0; entry < 12; entry++) {
             keepMixed();
-            packer.takeSorted(sorter, PLAIN)
+            packer.sorted(sorter, PLAIN)
                     .forEach((log, runs) -> sorted.computeIfAbsent(log, first -> new ArrayList<>())
                             .addAll(runs));
+            packer.clear();
         }
 
         sorted.replaceAll((log, runs) -> PackedRun.join(runs, MOST_BYTES));

@@ -5,6 +5,8 @@ import static dev.switchyard.core.inbox.InboxRig.SETTINGS;
 import static dev.switchyard.core.inbox.InboxRig.tenantOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.switchyard.core.RandomEvents;
+import dev.switchyard.core.block.PackedRun;
 import dev.switchyard.core.timeline.Floors;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.EventFormat;
@@ -13,6 +15,8 @@ import dev.switchyard.protocol.Verdicts;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -43,6 +47,27 @@ class CourierTest {
         rig.tick(2);
 
         assertThat(rig.round(InboxRig::accepting)).map(Delivery::home).containsExactly(0, 3);
+    }
+
+    @Test
+    void anEntryOfEventsWithVeryLongKeysStaysShortAndIsStillDelivered() {
+        String rest = IntStream.range(0, 200)
+                .mapToObj(i -> '"' + "k".repeat(200) + i + "\":1")
+                .collect(Collectors.joining(",", "{", "}"));
+        List<RandomEvents.Sample> some = IntStream.range(0, 20)
+                .mapToObj(i -> new RandomEvents.Sample("t" + i, "m", "s", "e", EventFormat.nanos(NOW_S, 0), null, rest))
+                .toList();
+        for (int request = 0; request < 200; request++) {
+            rig.leader.store(RandomEvents.encode(some), rig.nowMs, rig.receipts::add);
+        }
+        rig.poll();
+
+        assertThat(rig.uncommitted).isNotEmpty().allMatch(entry -> entry.length() < 2_000_000);
+        rig.commit();
+        assertThat(rig.round(InboxRig::accepting).stream()
+                        .mapToInt(delivery -> PackedRun.count(delivery.events()))
+                        .sum())
+                .isEqualTo(4000);
     }
 
     /** One entry, which has just enough events to be sorted first. */
