@@ -58,6 +58,8 @@ written before any code.
 | | [Stateful jobs](stateful-jobs.md) | How is a job that keeps state caught? |
 | | [Splitting logs](splitting-logs.md) | How does a cluster get more logs while it runs, and forget no identity? |
 | | [Growth, measured](growth-measured.md) | What do 3, 12 and 48 machines hold, founded or grown, and what broke? |
+| | [Room follows growth](room-follows-growth.md) | How do nodes come to fill together? |
+| | [Dividing identities](dividing-identities.md) | How could a split stop copying them? |
 | | [Lanes and cursors](lanes-and-cursors.md) | How does a shadow or a standby never hold a window up? |
 | Events | [CloudEvents decoder](cloudevents-decoder.md) | Jackson, or a scanner of our own? |
 | | [Event columns](event-columns.md) | In what form does an event go from JSON to the log and to a job? |
@@ -86,10 +88,14 @@ written before any code.
 | | [12 and 48 machines](real-network.md) | What does each hold, with one distribution of tenants? |
 | | [Two hundred machines](two-hundred-machines.md) | What do they hold, and what sets the limit? |
 | | [The inbox](inbox.md) | How can an ack wait for one log, and each identity still count once? |
+| | [Stored acks on real nodes](inbox-on-nodes.md) | How does a node host inboxes? |
+| | [Stored acks in outages](inbox-outages.md) | How do senders go on while a log is down, full or overloaded? |
+| | [Stored acks in clients](stored-acks-in-clients.md) | How do the Java client, Kafka and tokens get them, and what does each way take? |
 | | [Senders choose](senders-choose.md) | How is a request timed, and what does choosing a node gain? |
 | | [Commit schedule](commit-schedule.md) | When do workers send rows to the ledger? |
 | Speed | [Cost per event](cost-per-event.md) | What halved the baseline's cost, and what did not? |
 | | [Where the time goes](where-the-time-goes.md) | What does the main job wait for at full size, and what do 12 machines hold? |
+| | [Twelve machines](twelve-machines.md) | What does each hold with stored acks, a full memory and one machine sick? |
 | | [Blocks from the gateway](blocks-from-the-gateway.md) | What does an event cost in bytes and CPU if the gateway makes its block? |
 | | [One loop for an entry](one-loop-for-an-entry.md) | What does a shorter chain of threads save? |
 | | [Real traffic](real-traffic.md) | What does Meterline's load cost now, and why is it not six times cheaper? |
@@ -122,6 +128,9 @@ written before any code.
 | | [Ledger shards](ledger-shards.md) | How are rows divided while a window keeps one version? |
 | | [Adjustments](adjustments.md) | How is a sealed window corrected exactly once? |
 | | [Revisions](revisions.md) | How far can one model replace the special cases of correcting? |
+| | [Backfills in bulk](backfills-in-bulk.md) | How does a large backfill cost about as much as live events? |
+| | [A tenant's month](month-reads.md) | How are thousands read each second, and none stale? |
+| | [Long work](long-work.md) | How do restating and auditing read the log once, and outlive any node? |
 | | [Levels](levels.md) | How is what runs billed, with no state to move in a ramp? |
 | | [Levels and doubts](levels-and-doubts.md) | What does a level do while its job is not known? |
 | | [The archive](archive.md) | How does one layout serve disputes, repairs and a restore? |
