@@ -187,12 +187,19 @@ public final class ArchiveHost {
             });
         }
 
+        /** As on a node, the caller hears at once of one that fails. */
         private <T> Supplier<T> upload(GroupId group, Function<Replica<?>, T> work) {
-            return awaited(call(
+            CompletableFuture<CompletableFuture<T>> answer = call(
                     group,
                     UPLOAD_PATIENCE_MS,
-                    (leader, reply) -> world.scripts.start(
-                            leader.machine, () -> attempt(() -> reply.accept(work.apply(leader))))));
+                    (leader, reply) -> world.scripts.start(leader.machine, () -> {
+                        try {
+                            reply.accept(CompletableFuture.completedFuture(work.apply(leader)));
+                        } catch (ArchiveException failure) {
+                            reply.accept(CompletableFuture.failedFuture(failure));
+                        }
+                    }));
+            return awaited(answer.thenCompose(outcome -> outcome));
         }
 
         private <T> CompletableFuture<T> call(
