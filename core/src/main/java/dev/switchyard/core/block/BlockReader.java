@@ -99,6 +99,7 @@ public final class BlockReader {
         some.end = Math.min(count, until);
         some.first = Math.min(some.end, from);
         some.stretchEnd = some.first;
+        some.at = some.first;
         return some;
     }
 

@@ -65,6 +65,16 @@ class EventBlockTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 300, 600})
+    void aReaderOfSomeEventsStepsThroughNoOthers(int from) {
+        List<Sample> written = events.next(600, 10, 60);
+        BlockReader all = BlockReader.alone(block(writer, written, true, new Fingerprints()));
+
+        assertHolds(all.only(from, from + 1), written.subList(from, Math.min(600, from + 1)));
+        assertHolds(all.only(from, Integer.MAX_VALUE).another(), written.subList(from, 600));
+    }
+
     @Test
     void afterRenumberingABlockStandsAloneWithTheSameFingerprints() {
         List<Sample> written = events.next(100, 10, 60);
