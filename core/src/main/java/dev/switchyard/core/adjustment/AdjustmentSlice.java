@@ -30,6 +30,8 @@ public record AdjustmentSlice(
     private static final int OF_A_RUN = 4;
     /** Without it, its track is all buckets. */
     private static final int ON_A_TRACK = 8;
+    /** From the third cluster version on. */
+    private static final int WITH_EPOCH = 16;
 
     /**
      * What the list was computed from, which is how the ledger knows a repeat.
@@ -41,6 +43,7 @@ public record AdjustmentSlice(
      * @param head the number of the newest, since heads decide who computes a backfill
      * @param builds by version, the build that computed the rows
      * @param track the buckets of those events that it is about
+     * @param epoch the newest when it was planned, if a later recompute outdates it whichever builds it names; otherwise 0
      */
     public record Basis(
             int partition,
@@ -49,7 +52,19 @@ public record AdjustmentSlice(
             EventRange events,
             long head,
             Map<String, String> builds,
-            BackfillTrack track) {
+            BackfillTrack track,
+            long epoch) {
+
+        public Basis(
+                int partition,
+                long from,
+                long through,
+                EventRange events,
+                long head,
+                Map<String, String> builds,
+                BackfillTrack track) {
+            this(partition, from, through, events, head, builds, track, 0);
+        }
 
         public Basis(int partition, long from, long through, EventRange events, long head, Map<String, String> builds) {
             this(partition, from, through, events, head, builds, BackfillTrack.ALL);
@@ -84,13 +99,20 @@ public record AdjustmentSlice(
         boolean onATrack = !basis.track.equals(BackfillTrack.ALL);
         out.putFixed(attempt)
                 .putVarint(number)
-                .putByte(WHOLE_BASIS | (last ? LAST : 0) | (run == 0 ? 0 : OF_A_RUN) | (onATrack ? ON_A_TRACK : 0));
+                .putByte(WHOLE_BASIS
+                        | (last ? LAST : 0)
+                        | (run == 0 ? 0 : OF_A_RUN)
+                        | (onATrack ? ON_A_TRACK : 0)
+                        | (basis.epoch == 0 ? 0 : WITH_EPOCH));
         basis.events.write(out).putVarint(basis.head);
         out.putList(
                 new TreeMap<>(basis.builds).entrySet(),
                 each -> out.putString(each.getKey()).putString(each.getValue()));
         if (onATrack) {
             basis.track.write(out);
+        }
+        if (basis.epoch != 0) {
+            out.putVarint(basis.epoch);
         }
         out.putBytes(bytes).putBytes(finding);
         if (run != 0) {
@@ -103,7 +125,7 @@ public record AdjustmentSlice(
         long attempt = in.getFixed();
         int number = in.getInt();
         int flags = in.getByte();
-        if (flags > (ON_A_TRACK | OF_A_RUN | WHOLE_BASIS | LAST)) {
+        if (flags > (WITH_EPOCH | ON_A_TRACK | OF_A_RUN | WHOLE_BASIS | LAST)) {
             throw new MalformedException("some adjustments have a format that this release does not know");
         }
         if ((flags & WHOLE_BASIS) != 0) {
@@ -114,7 +136,8 @@ public record AdjustmentSlice(
                     EventRange.read(in),
                     in.getVarint(),
                     builds(in),
-                    (flags & ON_A_TRACK) == 0 ? BackfillTrack.ALL : BackfillTrack.read(in));
+                    (flags & ON_A_TRACK) == 0 ? BackfillTrack.ALL : BackfillTrack.read(in),
+                    (flags & WITH_EPOCH) == 0 ? 0 : in.getVarint());
         }
         return new AdjustmentSlice(
                 basis,

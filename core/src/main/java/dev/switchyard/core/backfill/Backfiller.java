@@ -318,7 +318,8 @@ public final class Backfiller {
             askStanding(turn);
             return;
         }
-        AdjustmentSlice.Basis basis = basis(share, standing.heads(), BackfillTrack.hold(bucket.getAsInt()), Map.of());
+        AdjustmentSlice.Basis basis =
+                basis(share, standing.heads(), BackfillTrack.hold(bucket.getAsInt()), Map.of(), 0);
         offer(
                 AdjustmentSlice.cut(
                                 basis,
@@ -347,9 +348,16 @@ public final class Backfiller {
     }
 
     private AdjustmentSlice.Basis basis(
-            Share share, List<Head> heads, BackfillTrack track, Map<String, String> builds) {
+            Share share, List<Head> heads, BackfillTrack track, Map<String, String> builds, long epoch) {
         return new AdjustmentSlice.Basis(
-                partition, share.from(), share.through(), share.range(), Head.newestNumber(heads), builds, track);
+                partition,
+                share.from(),
+                share.through(),
+                share.range(),
+                Head.newestNumber(heads),
+                builds,
+                track,
+                epoch);
     }
 
     /** Reads the totals that the step's guards need, and then offers it. */
@@ -376,7 +384,12 @@ public final class Backfiller {
             endTurn(source, () -> hold(turn, closed.share(), bucketToHold(turn, waiting)));
             return;
         }
-        AdjustmentSlice.Basis basis = basis(closed.share(), closed.premises().heads(), turn.track, closed.builds());
+        AdjustmentSlice.Basis basis = basis(
+                closed.share(),
+                closed.premises().heads(),
+                turn.track,
+                closed.builds(),
+                closed.premises().epochOfLevels());
         BackfillStanding expected = new BackfillStanding(
                 standing.cursor().after(basis), closed.premises().heads());
         long attempt = host.newAttempt();

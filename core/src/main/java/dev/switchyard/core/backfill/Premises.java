@@ -1,7 +1,9 @@
 package dev.switchyard.core.backfill;
 
+import dev.switchyard.core.adjustment.AdjustmentSlice;
 import dev.switchyard.core.revision.Head;
 import dev.switchyard.core.timeline.Routing;
+import dev.switchyard.protocol.ClusterVersion;
 import java.util.List;
 import java.util.Set;
 
@@ -16,6 +18,11 @@ record Premises(Routing routing, Set<String> deployed, Set<String> keptBuilds, L
     static Premises of(Backfiller.Host host, List<Head> heads) {
         return new Premises(
                 host.timeline().routing(), Set.copyOf(host.deployed()), Set.copyOf(host.keptBuilds()), heads);
+    }
+
+    /** For {@link AdjustmentSlice.Basis#epoch}. A recompute changes which levels a window has, and no fence stops the kept builds that bill those. */
+    long epochOfLevels() {
+        return routing.clusterVersion() >= ClusterVersion.THIRD && routing.hasLevels() ? routing.newestNumber() : 0;
     }
 
     /** Of those with the same heads. */

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The part of the ledger that takes backfills and corrections. All that it knows is in the store. Only the ledger's thread uses it. */
 public final class RevisionBook {
@@ -63,7 +64,7 @@ public final class RevisionBook {
     /** Takes a step of a log's backfills once, however often it is offered. It may have to be offered again. */
     public void take(AdjustmentSlice slice) {
         AdjustmentSlice.Basis basis = slice.basis();
-        if (isReplaced(basis.builds())) {
+        if (isReplaced(basis.builds()) || missesRecompute(basis)) {
             return;
         }
         if (basis.partition() < 0) {
@@ -72,6 +73,15 @@ public final class RevisionBook {
                 && new BackfillStanding(adjustments.view().cursor(basis.partition()), heads()).takes(basis)) {
             adjustments.assemble(slice).ifPresent(list -> backfill(slice, list));
         }
+    }
+
+    /** A recompute mends only the backfills that are recorded by then, so a step from before it must be planned again. */
+    private boolean missesRecompute(AdjustmentSlice.Basis step) {
+        return step.epoch() != 0
+                && ledger.routing().get().epochs().stream()
+                        .filter(epoch -> epoch.number() > step.epoch())
+                        .flatMap(epoch -> Stream.ofNullable(epoch.order()))
+                        .anyMatch(order -> order.kind() == LedgerOrder.Kind.REPLACE);
     }
 
     private void backfill(AdjustmentSlice last, AdjustmentList list) {

@@ -272,6 +272,26 @@ class BackfillerTest implements Backfiller.Host {
     }
 
     @Test
+    void aStepThatARecomputeOvertakesOnItsWayToTheLedgerIsPlannedAgain() {
+        meterCount = 1;
+        LevelSource dropped = new LevelSource(meter(0), "m", "id, value");
+        timeline = timeline.withClusterVersion(ClusterVersion.THIRD, SETTINGS)
+                .withLevels(new LevelMeters("v1", "v1-b0", 0, List.of(dropped)), SETTINGS)
+                .withLevels(new LevelMeters("v1", "v1-b1", NOW_S, List.of()), SETTINGS);
+        withoutMeters = Set.of("v1");
+        backfill(List.of("acme"));
+        runUntil(() -> offered.stream().anyMatch(slice -> !slice.bytes().isEmpty()));
+
+        LedgerOrder hold = LedgerOrder.hold("v1", NOW_S, "v1-b1", null, 0L, null);
+        Map<String, BucketSet> owners = Map.of("v1", BucketSet.ALL);
+        timeline = timeline.withEpoch(owners, Map.of(), null, hold, SETTINGS)
+                .withEpoch(owners, Map.of(), null, hold.replacement(NOW_S, Map.of("v1", 0L)), SETTINGS);
+        runUntil(this::isDone);
+
+        assertThat(adjustments()).as("the window has lost its only meter").isEmpty();
+    }
+
+    @Test
     void aReplayCountsJustTheEventsOfAnEntryThatAreRecorded() {
         backfill(200);
         runUntil(() -> book.adjustments().cursor(0).events() > 0);
