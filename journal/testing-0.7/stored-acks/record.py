@@ -132,7 +132,7 @@ class Recorder:
         code, reply, _ = self.cluster.call(f"/v1/windows/{size}s/{iso(start)}", timeout=20)
         if self.settled and reply.get("settled"): reply.update(status="final", sealed=True)
         if code == 200 and reply["status"] == "final":
-            rows = sorted([row["tenant"], row["meter"], row["owner"], row["count"], int(row["sum"])] for row in reply["totals"])
+            rows = sorted([row["tenant"], row["meter"], row["owner"], row["count"], int(row["sum"])] for row in reply["totals"] if not row["tenant"].startswith("load"))
             self.reads.append([size, start, seconds(reply["as_of"]), reply["sealed"], reply["version"], rows])
             return reply["sealed"]
 

@@ -49,6 +49,26 @@ def kills():
     return r.finish()
 
 
+def churn():
+    """Inboxes that go after a second without requests, senders that come in bursts, and kills."""
+    c = Cluster("churn", "--nodes", 4, up=False)
+    c.java = "-Dswitchyard.inboxIdleMs=1000"
+    c.up(*c.options)
+    r = Recorder(c)
+    def burst():
+        time.sleep(random.uniform(0, 2))
+        for _ in range(random.randrange(1, 25)): random.choice([r.plain, r.plain, r.awkward])(); time.sleep(.05)
+    r.start(burst, r.read)
+    for _ in range(8):
+        name = random.choice(list(c.nodes))
+        r.span("bursts", random.uniform(4, 8)); c.kill(name); time.sleep(.5)
+        if random.random() < .5: shutil.rmtree(c.nodes[name]["data"])
+        c.up()
+    kept = r.finish()
+    say("files of inboxes at the end:", c.inbox_files())
+    return kept and not c.inbox_files()
+
+
 def ramps():
     c, r = loaded("ramps")
     r.scales["v2"] = [1000]
@@ -198,8 +218,10 @@ def archive():
     wait("the archive", lambda: seconds(c.get("/v1/status").get("archived_through") or iso(1)) > before + 25, 200)
     c.kill(*c.nodes); r.stop()
     r.cluster = Cluster("restored", "--await-restore", "--stock-job", "--archive", second)
+    old = list(acked)
+    r.start(r.plain, r.plain); r.span("before the restore", 8)
     through = seconds(json.loads(r.cluster.run("restore", first, "--json").stdout)["archived_through"])
-    lost = [(*event, result) for at, event, result in acked if at >= through or result["status"] == "unknown"]
+    lost = [(*event, result) for at, event, result in old if at >= through or result["status"] == "unknown"]
     for *_, result in lost:
         if result["status"] != "refused": result["status"] = "unknown"
     r.reads = [read for read in r.reads if read[2] <= through and not read[3]]
@@ -220,10 +242,15 @@ def move():
     closed = max(each[1] for each in listed)
     c.run("down")
     r.cluster = new = Cluster("moved", "--await-restore", "--stock-job", lateness=10)
-    new.run("restore", file, "--nothing-lost")
-    again = r.send([tuple(each[:3]) for each in r.attempts if each[3]["status"] == "stored"], query="?backfill=true", timeout=60)
+    early = Recorder(new)
+    early.ids = itertools.count(10 ** 9)
+    early.start(early.plain, early.plain); early.span("before the restore", 8)
+    new.run("restore", file, "--nothing-lost"); early.storing(); early.stop()
+    stored_early = [tuple(each[:3]) for each in early.attempts if each[3]["status"] == "stored"]
+    time.sleep(4)
+    again = r.send([tuple(each[:3]) for each in r.attempts if each[3]["status"] == "stored"] + stored_early, query="?backfill=true", timeout=60)
     say("stored events, sent again:", Counter(each["status"] for each in again))
-    r.attempts = [each for each in r.attempts if each[1] <= closed]
+    r.attempts = [each for each in r.attempts if each[1] <= closed and int(each[0][2]) < 10 ** 9]
     return r.finish(list_events=lambda *_: listed) and {each["status"] for each in again} == {"duplicate"}
 
 
@@ -326,8 +353,8 @@ def declared():
     time.sleep(5); c.kill("node-2", "node-3"); time.sleep(1)
     for name in ("node-2", "node-3"): shutil.rmtree(c.nodes[name]["data"]); c.up("--only", name)
     time.sleep(15); say(c.run("status", must=False).stdout)
-    for name in ("node-1", "node-2", "node-3"): c.run("declare-current", name, "--yes", must=False)
-    r.span("declared", 30); print(c.run("status").stdout); r.storing(); r.stop()
+    for name in ("node-2", "node-3"): c.run("declare-current", name, "--yes", must=False); time.sleep(20); print(c.run("status").stdout)
+    r.storing(); r.stop()
     before = [each for each in r.attempts if each[3]["status"] != "refused"]
     for *_, result in before: result["status"] = "unknown"
     resend(r, before); c.run("confirm-restore", "--corrections", must=False)
@@ -375,11 +402,9 @@ def overload():
     c = Cluster("overload")
     r = Recorder(c)
     r.start(r.plain, r.awkward, r.read); r.storing()
-    flood = subprocess.Popen([c.home + "/switchyard", *"load --acks stored --via http --rate 2000000 --for 20s --prefix flood --dir".split(), c.dir])
-    r.read, reads = lambda *_: None, r.read
+    flood = subprocess.Popen([c.home + "/switchyard", *"load --acks stored --via http --rate 2000000 --for 20s --prefix load --dir".split(), c.dir])
     r.span("flooded", 15); c.kill("node-2"); r.span("flooded and killed", 10); c.up()
     say("load exits", flood.wait())
-    r.read = reads
     return r.finish() and flood.returncode == 0
 
 
@@ -480,7 +505,13 @@ def give_up(frozen=False):
     r.span("given up", 10); c.signal(signal.SIGCONT, *pair); r.to = None; c.up(); r.span("back", 10); r.stop()
     doubtful = [(*event, result) for at, event, result in acked if at >= since and result["status"] == "stored"]
     for *_, result in doubtful: result["status"] = "unknown"
+    usage = f"/v1/tenants/t1/usage?window=10s&from={iso(since // 10 * 10)}&to={iso(since // 10 * 10 + 10)}"
+    say("an invoice meanwhile:", c.call(usage)[:2]); c.run("backup", c.dir + ".backup")
     resend(r, doubtful); c.run("confirm-restore", "--corrections")
+    say("and now:", c.call(usage)[:2])
+    restored = Cluster("restored", "--await-restore", "--stock-job")
+    restored.run("restore", c.dir + ".backup"); restored.run("confirm-restore", "--resends"); print(restored.run("status").stdout)
+    say("from the backup:", restored.call(usage)[:2])
     return r.finish()
 
 
