@@ -164,7 +164,7 @@ class Recorder:
         for tenant in {each[0][0] for each in self.attempts}:
             after = ""
             while after is not None:
-                page = cluster.get(f"/v1/tenants/{urllib.parse.quote(tenant, safe='')}/events?from={iso(first)}&to={iso(last)}{after}", 60)
+                page = cluster.get(f"/v1/tenants/{urllib.parse.quote(tenant, safe='')}/events?from={iso(first)}&to={iso(last)}{after}" + "&incomplete=true" * self.settled, 60)
                 for each in page["events"]:
                     e = each["event"]
                     event = (tenant, e["type"], e["id"]), seconds(e["time"]), int(e["data"]["value"])

@@ -103,7 +103,8 @@ final class InboxKeeper {
     private String warning(int inbox, Seat seat, long heldForS) {
         String remedy = state.inboxes().givenUp().contains(inbox)
                 ? "Giving it up did not finish. Run `switchyard give-up-inbox %1$s --yes` again."
-                : "It needs two of %3$s. If no two can come back, see `switchyard give-up-inbox --help`.";
+                : "It needs two of %3$s. If two are up with empty disks, run `switchyard declare-current` for one of those, even if you have before."
+                        + " If no two can come back, see `switchyard give-up-inbox --help`.";
         return ("%1$s may have stored events that no log has yet, so every window has waited for it for %2$s. "
                         + remedy)
                 .formatted(GroupId.inbox(inbox), Durations.format(heldForS), String.join(", ", seat.nodes()));

@@ -109,7 +109,7 @@ class InboxKeeperTest {
                 .singleElement()
                 .asString()
                 .startsWith("inbox-1 ")
-                .contains("It needs two of n0, n1, n2.", "give-up-inbox");
+                .contains("It needs two of n0, n1, n2.", "declare-current", "give-up-inbox");
     }
 
     @Test
