@@ -362,6 +362,19 @@ def declared():
     return r.finish()
 
 
+def java_down():
+    """The Java client begins while a log is down and no inbox is open."""
+    c = Cluster("java-down", "--nodes", 6, lateness=60)
+    r = Recorder(c)
+    c.kill(*two_of_a_log(c)); time.sleep(3)
+    began = time.time()
+    java_send(r, 2000, "--dir", c.dir, "--patience", "25s")
+    say("it took %.0f s" % (time.time() - began))
+    went_on = r.attempts[0][3]["status"] == "stored"
+    c.up()
+    return went_on and r.finish()
+
+
 def memory():
     """The logs have no memory for more identities, and soon no overdraft either."""
     c = Cluster("memory", up=False)
