@@ -4,6 +4,7 @@ import dev.switchyard.client.BatchResult;
 import dev.switchyard.protocol.Bytes;
 import dev.switchyard.protocol.Partitioner;
 import dev.switchyard.protocol.PieceTable;
+import dev.switchyard.protocol.Verdict;
 import dev.switchyard.protocol.Verdicts;
 import dev.switchyard.protocol.Widths;
 import dev.switchyard.routing.LogQueue.Flight;
@@ -24,6 +25,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -190,6 +192,29 @@ public final class EventRouter implements Router {
         boolean wasIdle = heldBytes.get() == 0;
         sortAgain(mixed);
         arrived(mixed.count(), wasIdle, Loops.nowMs());
+    }
+
+    /** Events that wait for a log that has stalled. */
+    record Stranded(LogQueue queue, Chunk chunk) {
+        boolean stillWaits(long nowMs) {
+            return queue.progress.isStalled(nowMs) && queue.holds(chunk);
+        }
+    }
+
+    synchronized List<Stranded> stranded(long nowMs) {
+        return queues.stream()
+                .filter(queue -> queue.progress.isStalled(nowMs))
+                .flatMap(queue -> queue.fixOrder().stream().map(chunk -> new Stranded(queue, chunk)))
+                .toList();
+    }
+
+    /** Takes an inbox's verdicts, unless their log has answered first. What is not stored goes on waiting. */
+    synchronized void settleStored(Stranded events, Verdicts verdicts) {
+        boolean anyStored = IntStream.range(0, events.chunk.count()).anyMatch(i -> verdicts.get(i) == Verdict.STORED);
+        if (anyStored && events.queue.holds(events.chunk)) {
+            events.queue.release(events.chunk);
+            sortAgain(events.chunk.settleKnown(verdicts.codes(), verdicts.loggedAtS()));
+        }
     }
 
     private void arrived(int events, boolean wasIdle, long nowMs) {

@@ -25,14 +25,19 @@ import org.jspecify.annotations.Nullable;
 public final class InboxRouter implements Router {
     private static final Partitioner UNDIVIDED = new Partitioner(1, 1, 1);
 
+    /** Longer than an inbox takes to say that it is in doubt. */
+    private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(4);
+
     private final EventRouter homes;
     private final Rpc rpc;
     private final Duration patience;
     private final ScheduledExecutorService loop;
     private final InboxChoice nodes;
     private final InboxQueue queue;
+    private final Rescue rescue;
     private volatile boolean hasNodes;
     private boolean beating;
+    private boolean watching;
     private boolean closed;
 
     /**
@@ -48,12 +53,17 @@ public final class InboxRouter implements Router {
         this.loop = loop;
         nodes = new InboxChoice(zone, new SplittableRandom());
         queue = new InboxQueue(policy, nodes, attempt -> loop.execute(() -> send(attempt)), homes::adopt);
+        rescue = new Rescue(homes, nodes, offer -> loop.execute(() -> offer(offer)));
     }
 
     public void learn(List<StoreProtocol.Node> thatStore) {
         synchronized (homes) {
             nodes.learn(thatStore);
             hasNodes = !nodes.isEmpty();
+            if (!watching) {
+                watching = true;
+                watchLogs();
+            }
         }
     }
 
@@ -102,10 +112,32 @@ public final class InboxRouter implements Router {
         }
     }
 
+    private void watchLogs() {
+        synchronized (homes) {
+            if (!closed) {
+                loop.schedule(TaskLoop.guarded(this::watchLogs), Rescue.LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
+                rescue.advance(Loops.nowMs());
+            }
+        }
+    }
+
+    private void offer(Rescue.Offer offer) {
+        store(offer.pick(), new Run(0, offer.events().chunk().run()), OFFER_TIMEOUT)
+                .whenComplete((reply, failure) -> loop.execute(() -> {
+                    synchronized (homes) {
+                        rescue.ended(offer, reply, Loops.nowMs());
+                    }
+                }));
+    }
+
     private void send(Attempt attempt) {
-        rpc.call(attempt.pick().address(), StoreProtocol.STORE, patience, Run.encode(List.of(attempt.run())))
-                .thenApply(Reply::decode)
+        store(attempt.pick(), attempt.run(), patience)
                 .whenComplete((reply, failure) -> loop.execute(() -> land(attempt, reply, failure)));
+    }
+
+    private CompletableFuture<Reply> store(InboxChoice.Pick pick, Run run, Duration timeout) {
+        return rpc.call(pick.address(), StoreProtocol.STORE, timeout, Run.encode(List.of(run)))
+                .thenApply(Reply::decode);
     }
 
     private void land(Attempt attempt, Reply reply, @Nullable Throwable failure) {

@@ -183,6 +183,20 @@ final class LogQueue {
         return flying;
     }
 
+    boolean holds(Chunk chunk) {
+        return again.contains(chunk)
+                || repeating.contains(chunk)
+                || flights.stream().anyMatch(flight -> flight.chunk.equals(chunk));
+    }
+
+    /** Lets go of a chunk that it {@link #holds}, and ignores any answer to it. */
+    void release(Chunk chunk) {
+        again.remove(chunk);
+        repeating.remove(chunk);
+        flights.removeIf(flight -> flight.chunk.equals(chunk));
+        intake.hold(-chunk.size());
+    }
+
     /** Lets go of every chunk, since the log does not exist. */
     List<Chunk> withdrawAll() {
         recallAll();
