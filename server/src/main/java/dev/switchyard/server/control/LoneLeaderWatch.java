@@ -48,7 +48,7 @@ public final class LoneLeaderWatch {
         long applied = logs.stream().mapToLong(ReplicaStatus::appliedIndex).sum();
         boolean busy = applied - appliedBefore > (long) ENTRIES_OF_A_BUSY_LOG * logs.size();
         appliedBefore = applied;
-        String leader = busy ? logs.get(0).leader() : null;
+        String leader = busy && !logs.isEmpty() ? logs.get(0).leader() : null;
         return leader != null && all.stream().allMatch(replica -> !replica.leading() && leader.equals(replica.leader()))
                 ? leader
                 : null;
