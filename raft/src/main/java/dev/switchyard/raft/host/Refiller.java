@@ -65,6 +65,18 @@ final class Refiller {
         return hasSetAside && !replica.gate().isOpen() && !othersHoldAll && !tried;
     }
 
+    /**
+     * No election needs the target of a move that was given up, and it would chase a busy group's log for as long as it exists.
+     * But the entry that names a member may be among those that it has set aside.
+     *
+     * @param newestNodes those of the newest configuration that anyone has reported, if any
+     */
+    boolean couldHelp(List<String> newestNodes) {
+        return hasSetAside
+                || newestNodes.isEmpty()
+                || newestNodes.contains(replica.host().node());
+    }
+
     /** One attempt, in the background, with the peers that have just answered. */
     void begin(Engine engine, Collection<String> peers) {
         if (underWay.compareAndSet(false, true)) {

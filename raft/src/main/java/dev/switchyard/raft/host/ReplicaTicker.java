@@ -118,7 +118,8 @@ final class ReplicaTicker {
         }
         if (ticksInDoubt % TICKS_BETWEEN_REFILLS == 0
                 && !leader
-                && !engine.inbound().hearsLeader()) {
+                && !engine.inbound().hearsLeader()
+                && replica.refiller().couldHelp(newestNodes)) {
             replica.refiller().begin(engine, answering);
         }
     }
