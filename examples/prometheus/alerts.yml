@@ -147,14 +147,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "At the present rate, {{ $labels.instance }} has no room for its logs or identities in {{ $value | humanizeDuration }}. New events then get 429."
-          action: "Add nodes, or shorten the span with switchyard retention --remember. Leave room for the replicas of a machine that fails."
+          action: "Add nodes, or shorten the span with switchyard retention --remember. If disk is short, a shorter --log helps too. Leave room for the replicas of a machine that fails."
       - alert: SwitchyardNoRoomForIdentities
         expr: switchyard_identity_room_seconds == 0
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} has no memory or disk for more identities. New events get 429, unless it is one disk alone."
-          action: "Free the disk if it is full. Otherwise add nodes, or shorten the span with switchyard retention --remember, which takes effect at once."
+          summary: "{{ $labels.instance }} has no memory for more identities, or no disk for its logs and identities. New events get 429, unless it is one disk alone."
+          action: "Free the disk if it is full. Otherwise add nodes, or shorten the span with switchyard retention --remember, which takes effect at once. A shorter --log frees disk too."
       - alert: SwitchyardClockOffset
         expr: max by (job, node) (abs(switchyard_clock_offset_seconds)) > 1
         for: 5m

@@ -543,7 +543,7 @@ public final class Node implements AutoCloseable {
         metrics.gauge("switchyard_identities_limit", "How many identities it has memory for.", memory::limit);
         metrics.gauge(
                 "switchyard_identity_room_seconds",
-                "How long its room for identities lasts at the present rate: 0 once it has run out, and infinite if it suffices.",
+                "How long its room for logs and identities lasts at the present rate: 0 once it has run out, and infinite if it suffices.",
                 () -> {
                     Heartbeat.Shortage shortage = memory.remembered().shortage();
                     return shortage == null ? Double.POSITIVE_INFINITY : shortage.inS();
