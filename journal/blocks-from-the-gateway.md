@@ -15,6 +15,8 @@ everyone else carries those bytes. The targets were half the CPU, 110 bytes betw
 | From JSON to the entry on one thread, ns | 533 | 500 | 636, and 140 more at the followers | Half, missed |
 | Of that, on the leader's thread | 136 | 112 | 107 | |
 
+A run's names have since been [folded](cost-of-a-stored-event.md), which takes it from 54 bytes to 38, and an event from 99 between nodes to about 90.
+
 ## What is built
 
 - **One format for the wire, the log, the worker and the archive.** Between zones, a gateway turns each run that leaves its node into a block that defines its own names.
