@@ -66,6 +66,11 @@ final class RollCall {
     void tick(Engine engine) {
         Exclusion exclusion = voteOut.exclusion();
         calling = exclusion.binds() || lacksAMember(engine);
+        if (calling) {
+            // A successor takes over a second to miss the member, and a pause in the asking would begin the count
+            // again.
+            ticksLeftToJoinIn.set(TICKS_TO_JOIN_IN);
+        }
         boolean joinsIn = ticksLeftToJoinIn.updateAndGet(left -> Math.max(0, left - 1)) > 0;
         boolean asking = replica.gate().isOpen() && (calling || joinsIn);
         boolean unready = !exclusion.binds() && !canDecline;

@@ -70,6 +70,28 @@ class VoteOutTest {
     }
 
     @Test
+    void aSilentMemberIsVotedOutThoughTheOthersKeepHandingTheLeadOver() throws IOException {
+        try (Hosts hosts = new Hosts(root).found()) {
+            hosts.append(3, 100);
+            hosts.assertAllHeldBy(ABC);
+            hosts.isolate("a");
+            hosts.stop("a");
+
+            await("a is out", () -> {
+                String leader = hosts.leader();
+                hosts.machine(leader)
+                        .replica
+                        .handOver(leader.equals("b") ? "c" : "b")
+                        .exceptionally(notYet -> null)
+                        .join();
+                Hosts.sleep(2_500);
+                return BC.stream()
+                        .allMatch(name -> "a".equals(hosts.status(name).votedOut()));
+            });
+        }
+    }
+
+    @Test
     void aMemberThatReturnsStandsInForAnotherOnlyOnTheOperatorsWord() throws IOException {
         try (Hosts hosts = new Hosts(root).found()) {
             cutOffUntilOut(hosts);
