@@ -100,6 +100,11 @@ public record Restatement(RestateHost node, String version, Build build) {
         }
     }
 
+    /** A run does this only as it takes effect. Control refuses it for a version that is still loading. */
+    public void keepBuildNow(Checked request) {
+        keepBuild(() -> checkLevels(request.target, recount(request.target), request.mayEndLevels));
+    }
+
     /** Does all of it within this call, as a cluster must before its third version. */
     public RestateReport run(Checked request) {
         return run(request, node.newId(), null);

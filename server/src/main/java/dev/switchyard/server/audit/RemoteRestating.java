@@ -1,6 +1,7 @@
 package dev.switchyard.server.audit;
 
 import dev.switchyard.core.backup.History;
+import dev.switchyard.core.control.JobVersion;
 import dev.switchyard.core.control.Outcome;
 import dev.switchyard.core.ledger.reply.AdjustmentSpan;
 import dev.switchyard.core.ledger.reply.GuardedSides;
@@ -206,6 +207,11 @@ public final class RemoteRestating implements RestateHost {
     @Override
     public Map<String, Build> builds() {
         return link.builds();
+    }
+
+    boolean seemsLoading(String version) {
+        return link.jobs().versions().stream()
+                .anyMatch(each -> each.name().equals(version) && each.stage() == JobVersion.Stage.LOADING);
     }
 
     @Override

@@ -168,6 +168,11 @@ public final class RestateRoute {
         return CompletableFuture.supplyAsync(
                         () -> {
                             Restatement.Checked checked = check.get();
+                            // Or hours of work could end in that refusal. Only control knows whether it has just
+                            // loaded.
+                            if (!checked.dryRun() && node.seemsLoading(restatement.version())) {
+                                restatement.keepBuildNow(checked);
+                            }
                             Work.Kind kind = checked.dryRun() ? Work.Kind.DRY_RUN : Work.Kind.RESTATE;
                             Work.Asked asked = desk.asked(request, kind, checked.target(), restatement.build());
                             return desk.adopt(restatement.start(checked, asked), asked);
