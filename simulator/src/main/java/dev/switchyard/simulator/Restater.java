@@ -27,8 +27,11 @@ import java.util.regex.Pattern;
 /** Restates spans, at any node and without waiting for the last one. It runs again or abandons some that have failed. */
 final class Restater {
     private static final int ACCEPTED = 202;
+    private static final int UNKNOWN = 404;
     private static final int REFUSED = 409;
     private static final long ASK_EVERY_MS = 500;
+    /** How long the manual promises an outcome. Machines can be frozen for longer. */
+    private static final long WORK_KEPT_S = 86_400;
 
     private static final Pattern CAUSES = Pattern.compile(
             "the job fails|its worker died|has taken over|patch|retired|is closed|keep arriving|is kept only from|run it again$|has expired|as a level");
@@ -176,16 +179,24 @@ final class Restater {
      */
     void follow(ApiCall.Reply started, Consumer<ApiCall.Reply> ended) {
         simulation.followedWork++;
-        ask(started.json().required("id").asText(), ended);
+        ask(started.json(), ended);
     }
 
-    private void ask(String id, Consumer<ApiCall.Reply> ended) {
+    /** @param last what it has last been told of the work */
+    private void ask(JsonNode last, Consumer<ApiCall.Reply> ended) {
+        String id = last.required("id").asText();
+        long keptThroughS = Instant.parse(last.required("heard_at").asText()).getEpochSecond() + WORK_KEPT_S;
         simulation.client.machine.after(
                 ASK_EVERY_MS,
                 () -> simulation.client.call(ApiCall.to("/v1/work/{id}").with("id", id), reply -> {
+                    if (reply.status() == UNKNOWN && simulation.referee.ledger().timeS() > keptThroughS) {
+                        simulation.followedWork--;
+                        ended.accept(new ApiCall.Reply(ApiCall.Reply.UNSURE, Bytes.utf8("its outcome is forgotten")));
+                        return;
+                    }
                     JsonNode work = reply.isOk() ? reply.json() : null;
                     if (work == null || work.required("state").asText().equals("running")) {
-                        ask(id, ended);
+                        ask(work == null ? last : work, ended);
                         return;
                     }
                     simulation.followedWork--;
