@@ -3,15 +3,19 @@ package dev.switchyard.system;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.cli.local.Poll;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
 import java.time.Duration;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The backfills of a large window that was recomputed, and is open when its cluster is lost. */
 class RestoredRecomputesTest extends ArchivedCluster {
-    @Test
-    void theBackfillsOfARecomputedWindowAreStillPutRight() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {ClusterVersion.SECOND, ClusterVersion.THIRD})
+    void theBackfillsOfARecomputedWindowAreStillPutRight(int version) throws IOException {
+        clusterVersion = version;
         Window large = foundAndAwaitLarge();
         backfill(sendAndAwaitSealed());
         cluster.done("patch", "v1", "--set", "scale=3", "--recompute");
@@ -22,8 +26,10 @@ class RestoredRecomputesTest extends ArchivedCluster {
         assertThat(invoice(large)).isEqualTo("42");
     }
 
-    @Test
-    void aPlainPatchAfterARecomputeRepricesNoBackfill() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {ClusterVersion.SECOND, ClusterVersion.THIRD})
+    void aPlainPatchAfterARecomputeRepricesNoBackfill(int version) throws IOException {
+        clusterVersion = version;
         Window large = LargeWindow.startingIn(20, 150);
         found(large.sizeS(), 1);
         user().awaitLogTime(Biller.start(large));

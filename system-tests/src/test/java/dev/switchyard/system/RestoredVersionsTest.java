@@ -9,6 +9,7 @@ import dev.switchyard.core.control.Past;
 import dev.switchyard.core.control.leader.Status;
 import dev.switchyard.core.timeline.Epoch;
 import dev.switchyard.core.timeline.Timeline;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
 import java.io.IOException;
@@ -17,14 +18,16 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore from an archive decides nothing again about ramps and versions. */
 class RestoredVersionsTest extends ArchivedCluster {
     /** With the longer lateness, the last guarded windows are unsealed at the loss. */
     @ParameterizedTest
-    @ValueSource(ints = {3, 30})
-    void aFinishedRampAndALaterPatchStay(int lateS) throws IOException {
+    @CsvSource({"3, 2", "30, 2", "3, 3", "30, 3"})
+    void aFinishedRampAndALaterPatchStay(int lateS, int version) throws IOException {
+        clusterVersion = version;
         latenessS = lateS;
         found(OPEN_S, 2);
         cluster.done("deploy", "v2");
@@ -42,8 +45,10 @@ class RestoredVersionsTest extends ArchivedCluster {
         assertThat(cluster.status().ramp().phase()).isEqualTo(Status.Phase.COMPLETE);
     }
 
-    @Test
-    void aRetiredVersionStaysRetired() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {ClusterVersion.SECOND, ClusterVersion.THIRD})
+    void aRetiredVersionStaysRetired(int version) throws IOException {
+        clusterVersion = version;
         found(OPEN_S, 1);
         cluster.done("retention", "--remember", "3d");
         cluster.done("deploy", "v2", "--set", "scale=2");

@@ -3,6 +3,7 @@ package dev.switchyard.system.connect;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.protocol.ClusterVersion;
 import dev.switchyard.system.SetUp;
 import dev.switchyard.system.TestCluster;
 import java.io.IOException;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a restored cluster takes a schema, nothing is gone that only PostgreSQL had. */
@@ -220,11 +222,12 @@ class SinkAfterLossTest {
         }
     }
 
-    @Test
-    void whatAnArchiveBringsBackIsReplacedAndWhatItLacksIsSetAside() throws IOException {
+    @ParameterizedTest
+    @ValueSource(ints = {ClusterVersion.SECOND, ClusterVersion.THIRD})
+    void whatAnArchiveBringsBackIsReplacedAndWhatItLacksIsSetAside(int version) throws IOException {
         Instant archived;
         Instant cut;
-        try (TestCluster old = startWithArchive()) {
+        try (TestCluster old = startWithArchive(version)) {
             Copy copy = copy(old);
             archived = copy.nextLarge();
             copy.send("calls", archived, 3);
@@ -427,9 +430,13 @@ class SinkAfterLossTest {
     }
 
     private TestCluster startWithArchive() throws IOException {
+        return startWithArchive(ClusterVersion.NEWEST);
+    }
+
+    private TestCluster startWithArchive(int version) throws IOException {
         Path archive = Files.createDirectory(folder.resolve("archive"));
         Retention retention = Retention.defaults(Copy.SETTINGS).withArchive(archive.toString(), null);
-        return TestCluster.of(3, Copy.SETTINGS, retention, false).start();
+        return TestCluster.atVersion(version, Copy.SETTINGS, retention).start();
     }
 
     /** Takes the archive away as the backup, once it has all that has happened. */
