@@ -367,6 +367,15 @@ public final class ControlState {
         return older.subList(Math.max(0, older.size() - Math.max(0, limit)), older.size());
     }
 
+    /** Log time of the last {@code declare-current} in the trail; 0 if it has none. */
+    public long lastDeclaredS() {
+        return trail.stream()
+                .filter(entry -> entry.action().equals("declare_current"))
+                .mapToLong(entry -> entry.time().getEpochSecond())
+                .max()
+                .orElse(0);
+    }
+
     /** The jars of which any chunk must be kept. */
     public Set<String> jars() {
         return Set.copyOf(jars.keySet());

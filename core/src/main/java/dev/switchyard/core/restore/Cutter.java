@@ -44,10 +44,10 @@ public final class Cutter {
         Supplier<Reading> read(GroupId group);
 
         /** The newest result of {@link GroupArchive#putSnapshot} with that base, from any replica; else the base. */
-        Supplier<StoredSnapshot> snapshot(GroupId group, StoredSnapshot base);
+        Supplier<StoredSnapshot> snapshot(GroupId group, long line, StoredSnapshot base);
 
         /** See {@link GroupArchive#putEntries}. */
-        Supplier<?> putEntries(GroupId group, long afterIndex, long throughIndex);
+        Supplier<?> putEntries(GroupId group, long line, long afterIndex, long throughIndex);
     }
 
     /** What a try came to. */
@@ -86,7 +86,12 @@ public final class Cutter {
         List<GroupId> all = Stream.of(List.of(GroupId.CONTROL, GroupId.LEDGER), shards, logs)
                 .flatMap(List::stream)
                 .toList();
-        Map<GroupId, GroupCut> before = partsOf(previous, all);
+        Line line = Line.newestIn(
+                archive.store(), previous == null ? 0 : previous.getGroups(0).getLine());
+        if (line.predates(cluster.declaredS())) { // Before snapshots are uploaded in vain.
+            return end(line, cluster.declaredS());
+        }
+        Map<GroupId, GroupCut> before = partsOf(previous, line.number(), all);
 
         Map<GroupId, StoredSnapshot> snapshots = snapshotsAfter(before);
         Reading first = groups.read(GroupId.CONTROL).get();
@@ -95,11 +100,15 @@ public final class Cutter {
             readings.putAll(askEach(next, groups::read));
         }
 
+        long declaredS = of(GroupId.CONTROL, readings).ofControl().declaredS();
+        if (line.predates(declaredS) || hasGoneBack(before, readings)) {
+            return end(line, declaredS);
+        }
         String misfit = misfit(first, logs.size(), readings);
         if (misfit != null) {
             return new Discarded(misfit);
         }
-        StateCut cut = describe(previous, snapshots, readings);
+        StateCut cut = inLine(line, describe(previous, snapshots, readings));
         if (cut.getGroupsList().stream().anyMatch(part -> part.getSnapshot().getIndex() > part.getIndex())) {
             return new Discarded("a follower's snapshot is ahead of what its leader has applied");
         }
@@ -115,11 +124,31 @@ public final class Cutter {
         }
     }
 
-    /** A group that the cut lacks has nothing in the archive. */
-    private static Map<GroupId, GroupCut> partsOf(@Nullable StateCut cut, List<GroupId> all) {
+    private Discarded end(Line line, long declaredS) {
+        line.beginNextIn(archive.store(), declaredS);
+        return new Discarded("a group may have gone back to an old disk, so the next cut builds on no other");
+    }
+
+    /** It takes no command if all of a group's disks are old, as when machines come back from their images. */
+    private static boolean hasGoneBack(Map<GroupId, GroupCut> before, Map<GroupId, Reading> readings) {
+        return before.entrySet().stream().anyMatch(part -> of(part.getKey(), readings).index() < part.getValue().getIndex());
+    }
+
+    private static StateCut inLine(Line line, StateCut cut) {
+        StateCut.Builder marked = cut.toBuilder();
+        marked.getGroupsBuilderList().forEach(part -> part.setLine(line.number()));
+        return marked.build();
+    }
+
+    /** A group that the cut lacks has nothing in the archive, and nor has any if the cut is of an earlier line. */
+    private static Map<GroupId, GroupCut> partsOf(@Nullable StateCut cut, long line, List<GroupId> all) {
         Map<GroupId, GroupCut> parts = new TreeMap<>();
-        all.forEach(group -> parts.put(group, part(group, GroupArchive.NO_SNAPSHOT, -1)));
-        if (cut != null) {
+        all.forEach(group -> parts.put(
+                group,
+                part(group, GroupArchive.NO_SNAPSHOT, -1).toBuilder()
+                        .setLine(line)
+                        .build()));
+        if (cut != null && cut.getGroups(0).getLine() == line) {
             cut.getGroupsList().forEach(part -> parts.replace(new GroupId(part.getGroup()), part));
         }
         return parts;
@@ -128,7 +157,8 @@ public final class Cutter {
     private Map<GroupId, StoredSnapshot> snapshotsAfter(Map<GroupId, GroupCut> before) {
         return askEach(
                 before.keySet(),
-                group -> groups.snapshot(group, of(group, before).getSnapshot()));
+                group -> groups.snapshot(
+                        group, of(group, before).getLine(), of(group, before).getSnapshot()));
     }
 
     private static @Nullable String misfit(Reading first, int logs, Map<GroupId, Reading> readings) {
@@ -175,12 +205,12 @@ public final class Cutter {
     }
 
     private void putEntries(Map<GroupId, GroupCut> before, StateCut cut) {
-        Map<GroupId, GroupCut> parts = partsOf(cut, List.copyOf(before.keySet()));
+        Map<GroupId, GroupCut> parts = partsOf(cut, cut.getGroups(0).getLine(), List.copyOf(before.keySet()));
         askEach(parts.keySet(), group -> {
             GroupCut part = of(group, parts);
             long afterIndex =
                     Math.max(of(group, before).getIndex(), part.getSnapshot().getIndex());
-            return groups.putEntries(group, afterIndex, part.getIndex());
+            return groups.putEntries(group, part.getLine(), afterIndex, part.getIndex());
         });
     }
 

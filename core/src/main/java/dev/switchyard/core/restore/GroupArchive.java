@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * snapshots/INDEX-HASH           the list of a snapshot's files, and of their pieces
  * pieces/INDEX-HASH              a piece of a file, with the index of the snapshot that brought it
- * entries/FIRST-LAST-BYTES-HASH  a run of entries. Runs may overlap, since all replicas have the same.
+ * entries/FIRST-LAST-BYTES-HASH  a run of entries. Runs may overlap, since within a {@link Line} all replicas have the same.
  * </pre>
  */
 public final class GroupArchive {
@@ -271,10 +271,17 @@ public final class GroupArchive {
     /** Deletes what neither that snapshot needs, nor any that follows it. What is on its way has a later index, so it stays. */
     void expireBefore(StoredSnapshot oldest) {
         Set<String> needed = keysOf(oldest);
-        Stream.of(SNAPSHOTS, PIECES, ENTRIES)
-                .flatMap(folder -> list(folder).stream())
+        objects()
                 .filter(object -> object.last <= oldest.getIndex() && !needed.contains(object.key))
                 .forEach(object -> store.delete(object.key));
+    }
+
+    void expireAll() {
+        objects().forEach(object -> store.delete(object.key));
+    }
+
+    private Stream<Stored> objects() {
+        return Stream.of(SNAPSHOTS, PIECES, ENTRIES).flatMap(folder -> list(folder).stream());
     }
 
     private Set<String> keys(String folder) {

@@ -33,15 +33,19 @@ public record Reading(
         long identities) {
     private static final String AWAITS_RESTORE = "the cluster awaits a restore";
 
-    /** @param foundedS the first tick */
-    public record OfControl(long revision, int logs, long foundedS) {}
+    /**
+     * @param foundedS the first tick
+     * @param declaredS log time of the last {@code declare-current} in the trail; 0 if it has none
+     */
+    public record OfControl(long revision, int logs, long foundedS, long declaredS) {}
 
     public static Reading of(long index, ControlState state) {
         Routing routing = state.timeline().routing();
         OfControl own = new OfControl(
                 state.config().revision(),
                 routing.logs(state.settings),
-                state.timeline().tickFromS(0));
+                state.timeline().tickFromS(0),
+                state.lastDeclaredS());
         return new Reading(index, state.timeS(), routing.newestNumber(), objectionTo(state), own, null, 0);
     }
 

@@ -23,7 +23,8 @@ import java.util.function.Supplier;
  *
  * <pre>
  * state/cuts/NUMBER   the kept cuts. Whoever creates the next number has made the next cut.
- * state/GROUP/        see {@link GroupArchive}
+ * state/GROUP/        see {@link GroupArchive}. A later {@link Line} has state/GROUP.LINE/.
+ * state/lines/        the lines after the first
  * </pre>
  *
  * @param objectBytes about the size of the largest objects that it writes
@@ -36,12 +37,12 @@ public record StateArchive(ObjectStore store, int objectBytes) {
         this(store, USUAL_OBJECT_BYTES);
     }
 
-    public GroupArchive of(GroupId group) {
-        return new GroupArchive(store, "state/" + group + "/", objectBytes);
+    public GroupArchive of(GroupId group, long line) {
+        return new GroupArchive(store, "state/" + group + (line == 0 ? "" : "." + line) + "/", objectBytes);
     }
 
     public GroupArchive of(GroupCut cut) {
-        return of(new GroupId(cut.getGroup()));
+        return of(new GroupId(cut.getGroup()), cut.getLine());
     }
 
     /** Of the kept cuts, oldest first. */
@@ -164,7 +165,14 @@ public record StateArchive(ObjectStore store, int objectBytes) {
         // A writer that was held up for long can create a number that has expired. No cut follows from that one.
         if (cut(oldest.getNumber() + 1).getPreviousSha256().equals(hashOf(oldest))) {
             numbers.subList(0, numbers.size() - keptCuts).forEach(number -> store.delete(key(number)));
-            oldest.getGroupsList().forEach(group -> of(group).expireBefore(group.getSnapshot()));
+            oldest.getGroupsList().forEach(this::expireBefore);
+        }
+    }
+
+    private void expireBefore(GroupCut oldest) {
+        of(oldest).expireBefore(oldest.getSnapshot());
+        for (long line = 0; line < oldest.getLine(); line++) {
+            of(new GroupId(oldest.getGroup()), line).expireAll();
         }
     }
 

@@ -31,7 +31,8 @@ public record Upkeep(StateArchive archive, Cutter.Groups groups) {
         try {
             OptionalLong gap = own.firstGap(part);
             if (gap.isPresent()) {
-                var unused = groups.putEntries(new GroupId(part.getGroup()), gap.getAsLong() - 1, part.getIndex())
+                var unused = groups.putEntries(
+                                new GroupId(part.getGroup()), part.getLine(), gap.getAsLong() - 1, part.getIndex())
                         .get();
             }
         } catch (ArchiveException trimmedOrUnreachable) {

@@ -36,7 +36,7 @@ class CutterTest {
 
     @Test
     void aCommandThatMakesNoEpochDiscardsIt() {
-        whenRead(LOG, () -> cluster.control = new Reading.OfControl(2, 2, 50));
+        whenRead(LOG, () -> cluster.control = new Reading.OfControl(2, 2, 50, 0));
 
         assertDiscarded("control has decided");
     }
@@ -55,7 +55,7 @@ class CutterTest {
 
     @Test
     void aSplitWhileSnapshotsAreChosenDiscardsIt() {
-        whenRead(GroupId.CONTROL, () -> cluster.control = new Reading.OfControl(1, 4, 50));
+        whenRead(GroupId.CONTROL, () -> cluster.control = new Reading.OfControl(1, 4, 50, 0));
 
         assertDiscarded("split");
     }
@@ -126,7 +126,7 @@ class CutterTest {
         assertThatThrownBy(new Cutter(other, cluster.archive, cluster, List.of())::cut)
                 .hasMessageContaining("another cluster");
 
-        cluster.control = new Reading.OfControl(1, 2, 51);
+        cluster.control = new Reading.OfControl(1, 2, 51, 0);
         assertThatThrownBy(cluster::tryCut).hasMessageContaining("another cluster");
     }
 

@@ -37,7 +37,7 @@ final class ModelGroups implements Cutter.Groups {
     final MemoryStore store = new MemoryStore();
     final StateArchive archive = new StateArchive(store, OBJECT_BYTES);
     final List<String> calls = new ArrayList<>();
-    Reading.OfControl control = new Reading.OfControl(1, 2, 50);
+    Reading.OfControl control = new Reading.OfControl(1, 2, 50, 0);
     Consumer<GroupId> afterReading = group -> {};
     long fileReads;
     private final Map<GroupId, Group> groups = new TreeMap<>();
@@ -119,16 +119,16 @@ final class ModelGroups implements Cutter.Groups {
     }
 
     @Override
-    public Supplier<StoredSnapshot> snapshot(GroupId id, StoredSnapshot base) {
+    public Supplier<StoredSnapshot> snapshot(GroupId id, long line, StoredSnapshot base) {
         calls.add("snapshot");
         List<LocalSnapshot.File> files = new ArrayList<>();
         group(id).files.forEach((name, contents) -> files.add(new File(name, contents)));
-        return answer(archive.of(id).putSnapshot(base, new LocalSnapshot(group(id).snapshotIndex, files)));
+        return answer(archive.of(id, line).putSnapshot(base, new LocalSnapshot(group(id).snapshotIndex, files)));
     }
 
     @Override
-    public Supplier<?> putEntries(GroupId id, long afterIndex, long throughIndex) {
-        archive.of(id)
+    public Supplier<?> putEntries(GroupId id, long line, long afterIndex, long throughIndex) {
+        archive.of(id, line)
                 .putEntries(
                         afterIndex,
                         throughIndex,

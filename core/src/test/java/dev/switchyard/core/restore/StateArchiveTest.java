@@ -45,7 +45,8 @@ class StateArchiveTest {
         StateCut last = cluster.archive.newest().orElseThrow();
         assertThat(last.getNumber()).isGreaterThan(150);
         assertThat(keys("state/partition-0/"))
-                .containsExactlyElementsOf(cluster.archive.of(LOG).keysOf(last.getGroups(last.getGroupsCount() - 2)));
+                .containsExactlyElementsOf(
+                        cluster.archive.of(LOG, 0).keysOf(last.getGroups(last.getGroupsCount() - 2)));
     }
 
     /** A file may come back after some snapshots without it, as when another replica leads. */
@@ -85,17 +86,18 @@ class StateArchiveTest {
         log.files.put("fixed-old", "old");
         log.snapshotIndex = 0;
         cluster.append(LOG, 9);
-        StoredSnapshot first = cluster.snapshot(LOG, GroupArchive.NO_SNAPSHOT).get();
+        StoredSnapshot first =
+                cluster.snapshot(LOG, 0, GroupArchive.NO_SNAPSHOT).get();
         log.snapshotIndex = 5;
         log.files.put("fixed-new", "new");
-        var unused = cluster.snapshot(LOG, first).get();
-        StoredSnapshot base = cluster.archive.of(LOG).putSnapshot(first, new LocalSnapshot(3, List.of()));
+        var unused = cluster.snapshot(LOG, 0, first).get();
+        StoredSnapshot base = cluster.archive.of(LOG, 0).putSnapshot(first, new LocalSnapshot(3, List.of()));
         cluster.fileReads = 0;
         log.snapshotIndex = 8;
 
-        StoredSnapshot next = cluster.snapshot(LOG, base).get();
+        StoredSnapshot next = cluster.snapshot(LOG, 0, base).get();
         assertThat(cluster.fileReads).isOne();
-        assertThat(cluster.archive.of(LOG).files(next))
+        assertThat(cluster.archive.of(LOG, 0).files(next))
                 .extracting(file -> file.getPieces(0).getFirstIndex())
                 .containsExactly(5L, 8L);
     }
@@ -126,7 +128,7 @@ class StateArchiveTest {
         cluster.cut();
         // A stale writer's, with a snapshot that no later cut builds on.
         StoredSnapshot fork =
-                cluster.archive.of(LOG).putSnapshot(GroupArchive.NO_SNAPSHOT, new LocalSnapshot(9, List.of()));
+                cluster.archive.of(LOG, 0).putSnapshot(GroupArchive.NO_SNAPSHOT, new LocalSnapshot(9, List.of()));
         cluster.store.delete("state/cuts/000000000001");
         int place = first.getGroupsCount() - 2;
         cluster.archive.publish(second.toBuilder()

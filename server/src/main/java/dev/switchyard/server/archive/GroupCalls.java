@@ -111,7 +111,7 @@ public final class GroupCalls implements AutoCloseable {
 
     /** The store is opened on the upload's thread, since that can take a moment. */
     private Supplier<GroupArchive> archiveOf(GroupCall call) {
-        return () -> archive.state(call.getUrl()).of(groupOf(call));
+        return () -> archive.state(call.getUrl()).of(groupOf(call), call.getLine());
     }
 
     private static GroupCall parse(Bytes body) {

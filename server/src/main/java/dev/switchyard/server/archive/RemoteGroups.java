@@ -25,9 +25,9 @@ final class RemoteGroups implements Cutter.Groups {
     /** A shorter upload is not worth a word. */
     private static final long LONG_UPLOAD_S = 5;
 
-    private record Offer(StoredSnapshot base, StoredSnapshot snapshot) {
+    private record Offer(GroupCall call, StoredSnapshot snapshot) {
         Offer orNewer(Offer next) {
-            return next.base.equals(base) && next.snapshot.equals(base) ? this : next;
+            return next.call.equals(call) && next.snapshot.equals(call.getBase()) ? this : next;
         }
     }
 
@@ -60,21 +60,22 @@ final class RemoteGroups implements Cutter.Groups {
 
     /** Leaders change often, and another replica would upload a whole day of identities again. Cuts can do without a newer snapshot. */
     @Override
-    public Supplier<StoredSnapshot> snapshot(GroupId group, StoredSnapshot base) {
-        GroupCall call = about(group).setBase(base).build();
+    public Supplier<StoredSnapshot> snapshot(GroupId group, long line, StoredSnapshot base) {
+        GroupCall call = about(group).setLine(line).setBase(base).build();
         boolean stays = !trimmed.contains(group)
                 && link.placement().getOrDefault(group, List.of()).contains(base.getNode());
         CompletableFuture<StoredSnapshot> answer = stays
                 ? calls.snapshotOn(base.getNode(), call).exceptionally(unanswered -> base)
                 : calls.snapshotOfLeader(call);
         return awaited(
-                answer.thenApply(snapshot -> offers.merge(group, new Offer(base, snapshot), Offer::orNewer).snapshot));
+                answer.thenApply(snapshot -> offers.merge(group, new Offer(call, snapshot), Offer::orNewer).snapshot));
     }
 
     @Override
-    public Supplier<?> putEntries(GroupId group, long afterIndex, long throughIndex) {
+    public Supplier<?> putEntries(GroupId group, long line, long afterIndex, long throughIndex) {
         GroupCall call = about(group)
-                .setAfterIndex(afterIndex)
+                .setLine(line)
+.setAfterIndex(afterIndex)
                 .setThroughIndex(throughIndex)
                 .build();
         return awaited(untilUploaded(group, call));

@@ -131,7 +131,7 @@ final class Download implements AutoCloseable {
             GroupId group = new GroupId(cut.getGroup());
             List<String> nodes = placement.getOrDefault(group, List.of());
             if (nodes.contains(node)) {
-                GroupArchive own = archive.of(group);
+                GroupArchive own = archive.of(cut);
                 parts.add(CompletableFuture.supplyAsync(
                         () -> new Part(group, cut, nodes, own.files(cut.getSnapshot()), own.runsOf(cut)), pool));
             }
@@ -219,7 +219,7 @@ final class Download implements AutoCloseable {
             file.seek(offset);
             file.readFully(there);
             if (!mayBeThere || !Tokens.sha256(Bytes.of(there)).equals(piece.getSha256())) {
-                Bytes fetched = archive.of(part.group).read(piece);
+                Bytes fetched = archive.of(part.cut).read(piece);
                 file.seek(offset);
                 file.write(fetched.array(), fetched.offset(), fetched.length());
             }
@@ -236,7 +236,7 @@ final class Download implements AutoCloseable {
         if (next <= run.throughIndex()) {
             replica.add(
                     next,
-                    archive.of(part.group).read(run).stream()
+                    archive.of(part.cut).read(run).stream()
                             .skip(next - run.fromIndex())
                             .map(entry ->
                                     entry.isEmpty() ? entry : heir.revival().loaded(part.group, entry))
@@ -264,7 +264,7 @@ final class Download implements AutoCloseable {
                 part.cut.getSnapshot().getIndex() < 0 ? null : files,
                 folder.downloads().resolve("chunks"));
         for (GroupArchive.Run run : part.runs) {
-            for (Bytes entry : archive.of(part.group).read(run)) {
+            for (Bytes entry : archive.of(part.cut).read(run)) {
                 if (!entry.isEmpty()) {
                     control.replay(entry);
                 }

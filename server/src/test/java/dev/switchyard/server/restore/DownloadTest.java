@@ -69,17 +69,17 @@ class DownloadTest {
             @Override
             public Supplier<Reading> read(GroupId group) {
                 return () -> new Reading(
-                        group.equals(LOG) ? 2 : -1, 100, 1, null, new Reading.OfControl(0, 1, 50), null, 500);
+                        group.equals(LOG) ? 2 : -1, 100, 1, null, new Reading.OfControl(0, 1, 50, 0), null, 500);
             }
 
             @Override
-            public Supplier<StoredSnapshot> snapshot(GroupId group, StoredSnapshot base) {
+            public Supplier<StoredSnapshot> snapshot(GroupId group, long line, StoredSnapshot base) {
                 return () -> base;
             }
 
             @Override
-            public Supplier<?> putEntries(GroupId group, long afterIndex, long throughIndex) {
-                archive.of(group)
+            public Supplier<?> putEntries(GroupId group, long line, long afterIndex, long throughIndex) {
+                archive.of(group, line)
                         .putEntries(
                                 afterIndex,
                                 throughIndex,
@@ -88,7 +88,7 @@ class DownloadTest {
             }
         };
         StateCut cut = ((Cutter.Made) new Cutter(CHARTER, archive, groups, List.of()).cut()).cut();
-        runs = archive.of(LOG).runsOf(cut.getGroups(cut.getGroupsCount() - 1));
+        runs = archive.of(LOG, 0).runsOf(cut.getGroups(cut.getGroupsCount() - 1));
         heir = Heir.of(
                 Heir.planFor(MEMBERS, Map.of())
                         .setUrl(store.toString())
