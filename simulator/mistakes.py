@@ -656,6 +656,12 @@ MISTAKES = {
     "cut: it stands though a group lacks the newest epoch": [
         ("Cutter", "group.getValue().epoch() != last.epoch() ||", ""),
     ],
+    "cut: it builds on entries that a group has given up": [
+        ("Cutter", "|| hasGoneBack(before, readings)", ""),
+    ],
+    "cut: it takes no notice of declare-current": [
+        ("restore/Line", "lastDeclaredS != 0 &&", "false &&"),
+    ],
     "cut: it lacks the logs of a split": [
         ("Cutter", "last.ofControl().logs() != logs", "false"),
     ],

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """From the root of a built checkout: SCRATCH=/an/empty/folder PORT=10000 OLD=/a/built/0.6 losses.py STORY [ARGUMENT]"""
-import glob, sys, traceback
+import glob, pathlib, sys, traceback
 from rig import *
 
 OLD = os.environ.get("OLD")
@@ -9,6 +9,15 @@ METERS = ["--meters", os.path.dirname(os.path.abspath(__file__)) + "/meters.json
 
 def first(*options, url=archive("a"), **how): return Cluster("a", *SHAPE, *METERS, "--archive", url, *options, **how)
 def heir(name, *options, **how): return Cluster(name, "--await-restore", "--stock-job", "--archive", archive(name), *options, **how)
+
+
+def jar(name, body):
+    folder = f"{HOME}/{name}"
+    os.makedirs(folder + "/META-INF/services")
+    pathlib.Path(folder, "META-INF/services/dev.switchyard.job.Job").write_text("Bill")
+    pathlib.Path(folder, "Bill.java").write_text("import dev.switchyard.job.*; public class Bill implements Job { public void process(Event e, Meters m) { %s } }" % body)
+    subprocess.run(["javac", "--release", "17", "-proc:none", "-cp", ".run/current/lib/*", folder + "/Bill.java"], check=True)
+    return shutil.make_archive(folder, "zip", folder)
 
 
 def loaded(cluster, for_s, **how):
@@ -103,13 +112,17 @@ def twice():
 
 
 def repair():
-    """Lost as the guard rolls back a version that bills ten times too much."""
-    a = first()
-    record = loaded(a, 12)
-    a.must("deploy", "v2", *METERS, "--set", "scale=10")
-    a.must("ramp", "start", "v2", "--over", "10s", "--steps", "50,100")
-    wait("the rollback", lambda: "roll" in json.dumps(a.status().get("ramp")))
-    time.sleep(5)
+    """Lost as the guard rolls back a user's jar that bills some events ten times too much."""
+    a = Cluster("a", *SHAPE, "--archive", archive("a"), "--jar", jar("good", "m.addAsSent();"))
+    record = loaded(a, 8, levels=False)
+    a.must("deploy", "v2", "--jar", jar("bad", 'm.add(e.value().scaleByPowerOfTen(e.source().equals("s") ? 0 : 1));'))
+    a.must("ramp", "start", "v2", "--over", "60s", "--steps", "50,100")
+    wait("the first step", lambda: a.status()["ramp"]["percent"])
+    time.sleep(12)
+    record.source = "other"
+    wait("the rollback", lambda: "rollback" in a.must("trail"))
+    seen_s = time.time()
+    wait("a cut after it", lambda: a.archived_s() > seen_s - 4)
     record.lose(a)
     b = heir("b")
     record.restore(b, archive("a"))
@@ -117,20 +130,21 @@ def repair():
     b.run("trail")
 
 
-def interrupted(node):
-    """With TLS. The command and a node are killed while the nodes start again."""
+def interrupted(node_and_stage):
+    """With TLS. The command and a node are killed, as in `0-STARTING`."""
     a = first("--tls")
     record = loaded(a, 25, stored=True)
     record.lose(a)
     b = heir("b", "--tls")
-    for stage in ("CHECKING|DOWNLOADING", "STARTING"):
-        command = b.start("restore", archive("a"))
-        while (seen := str(b.ask("/v1/restore/state")[1].get("stage")).upper()) not in stage + "|STARTING|DONE":
-            time.sleep(0.02)
-        b.kill(int(node))
-        command.kill()
-        log("killed at", seen)
-        b.run("up", "--wait", "40s")
+    node, stage = node_and_stage.split("-")
+    command = b.start("restore", archive("a"))
+    while (seen := str(b.ask("/v1/restore/state")[1].get("stage")).upper()) not in (stage, "STARTING", "DONE"):
+        time.sleep(0.01)
+    b.kill(int(node))
+    command.kill()
+    log("killed at", seen)
+    time.sleep(15)
+    b.run("up", "--wait", "40s")
     record.restore(b, archive("a"))
     go_on(record, b)
 
@@ -187,7 +201,8 @@ def corrections():
     flood = threading.Thread(daemon=True, target=lambda: [record.send(a, record.new(5000, lambda: random.uniform(15, 40)), "?backfill=true") or time.sleep(0.2) for _ in range(40)])
     flood.start()
     time.sleep(3)
-    a.run("restate", *span, "--with", "v2", "--no-wait")
+    a.start("restate", *span, "--with", "v2")
+    time.sleep(2)
     asked_s = time.time()
     wait("a cut after the command", lambda: a.archived_s() > asked_s - 3)
     log(a.status().get("warnings"))
@@ -226,7 +241,7 @@ def store():
         record.lose(a)
         b = Cluster("b", "--await-restore", "--stock-job", "--archive", "s3://usage/b", env=keys)
         command = b.start("restore", "s3://usage/a")
-        wait("the download", lambda: b.ask("/v1/restore/state")[1].get("stage", "none").lower() != "none")
+        wait("the download", lambda: b.ask("/v1/restore/state")[1].get("bytes"))
         servers[-1].kill()
         time.sleep(20)
         serve()
@@ -281,6 +296,67 @@ def declared(parts):
     acked = [{**record.events[key], "time": stamp(time.time())} for key in record.acked_s]
     verdicts = collections.Counter(result["status"] for result in b.judge(acked).values())
     expect(set(verdicts) == {"duplicate"}, f"events that were acknowledged before archived_through: {verdicts}")
+
+
+def charter(source):
+    """A restored cluster is lost. Its machines begin again as they were founded, and are given the archive `a` or their own, `b`."""
+    a = first()
+    record = loaded(a, 10)
+    record.lose(a)
+    b = heir("b")
+    b.kill()
+    shutil.copytree(b.folder, HOME + "/copy")
+    b.must("up")
+    record.restore(b, archive("a"))
+    b.await_archive()
+    record.lose(b)
+    shutil.move(HOME + "/copy", b.folder)
+    b.must("up")
+    code, out, err = b.run("restore", archive(source), "--json")
+    if code:
+        return expect("charter" in err, "the refusal does not say why")
+    record.acked_s = {key: at_s for key, at_s in record.acked_s.items() if at_s < record.lost_s[0]}
+    record.resend(b, record.lost_s[0])
+    go_on(record, b)
+    b.await_archive()
+    record.lose(b)
+    c = heir("c")
+    record.restore(c, archive("b"))
+    go_on(record, c)
+
+
+def cramped():
+    """Too little room, the lost cluster's archive as the new one's, and a cluster that was closed for a move."""
+    a = first()
+    record = loaded(a, 10)
+    record.rest()
+    a.must("backup", HOME + "/last", "--close")
+    a.await_archive()
+    record.lose(a)
+    small = heir("small", jvm="-Dswitchyard.nodesOnMachine=100000000")
+    expect(small.run("restore", archive("a"))[0] == 1, "a cluster with no room is not refused")
+    small.kill()
+    before = sorted(glob.glob(archive("a") + "/**", recursive=True))
+    b = Cluster("b", "--await-restore", "--stock-job", "--archive", archive("a"))
+    b.run("restore", archive("a"))
+    time.sleep(8)
+    log(b.status()["warnings"][-3:], b.ask("/v1/events", record.new(1, lambda: 0)))
+    b.run("reopen")
+    record.resend(b, record.promised_s)
+    go_on(record, b, past=False)
+    expect(before == sorted(glob.glob(archive("a") + "/**", recursive=True)), "the old archive was changed")
+
+
+def moved(build):
+    """An earlier release's last backup."""
+    a = first(build=build)
+    record = loaded(a, 15)
+    record.rest()
+    a.must("backup", HOME + "/last", "--close")
+    record.lose(a)
+    b = Cluster("b", "--await-restore", *SHAPE, *METERS)
+    b.must("restore", HOME + "/last", "--nothing-lost", "--drop-late")
+    go_on(record, b, past=False)
 
 
 if __name__ == "__main__":

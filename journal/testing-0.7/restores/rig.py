@@ -123,14 +123,14 @@ class Record:
     """Senders and a reader of one line of clusters. A version multiplies amounts by its entry in `scales`."""
 
     def __init__(self, stored=False, scales=None, levels=True):
-        self.levels = levels
+        self.levels, self.source = levels, "s"
         self.stored, self.scales, self.from_s = stored, scales or {}, int(time.time()) // LARGE * LARGE - 6 * LARGE
         self.events, self.acked_s, self.windows = {}, {}, collections.defaultdict(list)
         self.adjustments, self.adjusted_to, self.changed_to, self.changes = [], "0", "0", {}
         self.threads, self.stopping, self.lost_s, self.born_s = [], threading.Event(), [], time.time()
 
     def new(self, count, ago_s):
-        made = [{"specversion": "1.0", "id": uuid.uuid4().hex, "source": "s", "subject": random.choice(TENANTS), "type": "m",
+        made = [{"specversion": "1.0", "id": uuid.uuid4().hex, "source": self.source, "subject": random.choice(TENANTS), "type": "m",
                  "time": stamp(max(self.born_s, time.time() - ago_s())), "data": {"value": random.randint(1, 999), "key": random.randrange(8)}} for _ in range(count)]
         self.events.update((event["id"], event) for event in made)
         return made
@@ -222,7 +222,7 @@ class Record:
             expect(set(got) == {"duplicate"}, f"old events, as {name}: {got}")
         if past:
             self.check_past(cluster, to_s)
-        log("checked", len(self.events), "events,", len(final), "windows,", len(self.adjustments), "adjustments; warnings:", cluster.status().get("warnings"))
+        log("checked", len(self.events), "events,", len(final), "windows,", len(self.adjustments), "adjustments; warnings:", [text for text in cluster.status()["warnings"] if "smallest amount" not in text])
 
     def check_past(self, cluster, to_s):
         period = ["--from", stamp(self.born_s // LARGE * LARGE), "--to", stamp(to_s)]

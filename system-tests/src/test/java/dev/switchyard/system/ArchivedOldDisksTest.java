@@ -2,34 +2,67 @@ package dev.switchyard.system;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.switchyard.storage.Folders;
+import dev.switchyard.core.control.cluster.Retention;
+import dev.switchyard.protocol.Settings;
 import dev.switchyard.protocol.Window;
+import dev.switchyard.storage.Folders;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
-/** All machines come back from their images, so each group writes other entries at indexes that the archive has. */
+/** All machines come back from their images, and begin another history than the one in their archive. */
 class ArchivedOldDisksTest extends ArchivedCluster {
     @Test
     void whatIsAcceptedAfterwardsOutlastsTheCluster() throws IOException {
         found(4, 1);
+        takeImages();
+        sendAndAwaitSealed();
+        awaitArchived();
+        goBack();
+        Window small = sendAndAwaitSealed();
+
+        restore();
+
+        assertThat(invoice(small)).isEqualTo("7");
+    }
+
+    @Test
+    void aCharterServesOneRestore() throws IOException {
+        found(4, 1);
+        awaitArchived();
+        Settings settings = cluster.settings();
+        Path first = Path.of(Objects.requireNonNull(cluster.status().retention().archive()));
+        Path second = folder.resolve("second");
+        cluster.close();
+        cluster = TestCluster.awaitingRestore(
+                        3, settings, Retention.defaults(settings).withArchive(second.toString(), null))
+                .start();
+        takeImages();
+        cluster.done("restore", first);
+        awaitArchived();
+        goBack();
+
+        assertThat(cluster.run("restore", first).exits(1).stderr()).contains("this one's charter");
+        Path moved = Files.move(second, folder.resolve("moved"));
+        assertThat(cluster.run("restore", moved).exits(1).stderr()).contains("this one's charter");
+    }
+
+    private void takeImages() throws IOException {
         cluster.local().killAll();
         for (String node : cluster.local().names()) {
             RestartBesideADeadNodeTest.copy(cluster.local().data(node), folder.resolve(node));
         }
         cluster.local().up();
-        sendAndAwaitSealed();
-        awaitArchived();
+    }
+
+    private void goBack() throws IOException {
         cluster.local().killAll();
         for (String node : cluster.local().names()) {
             Folders.delete(cluster.local().data(node));
             Files.move(folder.resolve(node), cluster.local().data(node));
         }
         cluster.local().up();
-        Window small = sendAndAwaitSealed();
-
-        restore();
-
-        assertThat(invoice(small)).isEqualTo("7");
     }
 }

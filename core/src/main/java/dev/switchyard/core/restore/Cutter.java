@@ -131,7 +131,9 @@ public final class Cutter {
 
     /** It takes no command if all of a group's disks are old, as when machines come back from their images. */
     private static boolean hasGoneBack(Map<GroupId, GroupCut> before, Map<GroupId, Reading> readings) {
-        return before.entrySet().stream().anyMatch(part -> of(part.getKey(), readings).index() < part.getValue().getIndex());
+        return before.entrySet().stream()
+                .anyMatch(part ->
+                        of(part.getKey(), readings).index() < part.getValue().getIndex());
     }
 
     private static StateCut inLine(Line line, StateCut cut) {

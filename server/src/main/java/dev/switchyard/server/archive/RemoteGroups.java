@@ -75,7 +75,7 @@ final class RemoteGroups implements Cutter.Groups {
     public Supplier<?> putEntries(GroupId group, long line, long afterIndex, long throughIndex) {
         GroupCall call = about(group)
                 .setLine(line)
-.setAfterIndex(afterIndex)
+                .setAfterIndex(afterIndex)
                 .setThroughIndex(throughIndex)
                 .build();
         return awaited(untilUploaded(group, call));

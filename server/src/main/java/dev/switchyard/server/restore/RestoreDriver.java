@@ -2,7 +2,6 @@ package dev.switchyard.server.restore;
 
 import dev.switchyard.core.Messages;
 import dev.switchyard.core.archive.ArchiveException;
-import dev.switchyard.core.archive.ArchiveOwner;
 import dev.switchyard.core.archive.ObjectStore;
 import dev.switchyard.core.control.cluster.Charter;
 import dev.switchyard.core.control.cluster.Member;
@@ -40,15 +39,12 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Takes all nodes through a restore. It runs on the first member alone, whose disk so holds the one decision: once that says
  * {@code DECIDED}, every node has downloaded this plan and no other can follow. Each step is safe to repeat.
  */
 final class RestoreDriver implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(RestoreDriver.class);
     private static final long LOOK_EVERY_MS = 100;
     private static final Duration CALL = Duration.ofSeconds(5);
     /** A node that misses the swap hears of it from the others once it is back. */
@@ -131,11 +127,12 @@ final class RestoreDriver implements AutoCloseable {
                         .setCut(readable(archive.cut(number)))
                         .setRestoredAtS(control.timeline().timeS() + 1)
                         .build();
+                new OwnArchive(folder.founded().charter(), plan.getCut()).requireUnusedCharter();
                 takeAllThrough(Stage.CHECKING, NodeRestores.CHECK, plan);
             }
             takeAllThrough(Stage.DOWNLOADING, NodeRestores.LOAD, plan);
             requireAwaiting();
-            claimOwnArchive(plan);
+            new OwnArchive(folder.founded().charter(), plan.getCut()).claim();
             folder.write(plan, NodeRestore.Stage.DECIDED);
             progress = LoadProgress.of(Stage.STARTING, plan);
             swap(plan);
@@ -173,21 +170,6 @@ final class RestoreDriver implements AutoCloseable {
             throw ArchiveException.lasting("a later release wrote that archive");
         }
         return cut;
-    }
-
-    /** A node claims its charter's archive only while its first log is whole, which a restored one is not. */
-    private void claimOwnArchive(RestorePlan plan) {
-        Charter founded = folder.founded().charter();
-        String url = founded.retention().archive();
-        if (url != null) {
-            try (ObjectStore store = ObjectStores.open(url)) {
-                new ArchiveOwner(founded.clusterId(), plan.getCut().getFoundedS()).claim(store);
-            } catch (ArchiveException e) {
-                LOG.warn(
-                        "Cannot begin the new archive; run `switchyard retention --archive` after the restore: {}",
-                        e.getMessage());
-            }
-        }
     }
 
     /** Returns once every node is done. It throws if one has stopped, or has been silent for too long. */
