@@ -635,6 +635,9 @@ MISTAKES = {
     "inbox: it stores what is too early for its home": [
         ("InboxLeader", "timeS + host.settings().maxFutureS()", "timeS + host.settings().maxFutureS() + 3"),
     ],
+    "a step that a recompute has overtaken is recorded": [
+        ("RevisionBook", "|| missesRecompute(basis)", ""),
+    ],
     "cut: the logs are read before the ledger": [
         ("Cutter", "List.of(List.of(GroupId.LEDGER), shards, logs,", "List.of(logs, List.of(GroupId.LEDGER), shards,"),
     ],

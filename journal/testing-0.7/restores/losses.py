@@ -326,7 +326,7 @@ def charter(source):
 
 
 def cramped():
-    """Too little room, the lost cluster's archive as the new one's, and a cluster that was closed for a move."""
+    """Too little room, and a cluster that was closed for a move."""
     a = first()
     record = loaded(a, 10)
     record.rest()
@@ -337,7 +337,7 @@ def cramped():
     expect(small.run("restore", archive("a"))[0] == 1, "a cluster with no room is not refused")
     small.kill()
     before = sorted(glob.glob(archive("a") + "/**", recursive=True))
-    b = Cluster("b", "--await-restore", "--stock-job", "--archive", archive("a"))
+    b = heir("b")
     b.run("restore", archive("a"))
     time.sleep(8)
     log(b.status()["warnings"][-3:], b.ask("/v1/events", record.new(1, lambda: 0)))

@@ -13,6 +13,7 @@ import dev.switchyard.core.restore.LoadProgress.Stage;
 import dev.switchyard.core.restore.RestorePlan;
 import dev.switchyard.core.restore.StateArchive;
 import dev.switchyard.core.restore.StateCut;
+import dev.switchyard.server.restore.NodeRestores;
 import dev.switchyard.storage.objects.ObjectStores;
 import java.time.Duration;
 import java.time.Instant;
@@ -125,7 +126,7 @@ final class StateRestore {
             // At the earlier stages the first node gives up.
             if (progress.stage() != Stage.STARTING || progress.silentNode() == null) {
                 heardNs = System.nanoTime();
-            } else if (System.nanoTime() - heardNs > LoadProgress.MOST_SILENCE.toNanos()) {
+            } else if (System.nanoTime() - heardNs > NodeRestores.MOST_SILENCE.toNanos()) {
                 break;
             }
             say(describe(progress));

@@ -1,7 +1,6 @@
 package dev.switchyard.core.restore;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import java.time.Duration;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
@@ -23,9 +22,6 @@ public record LoadProgress(
         long totalBytes,
         @Nullable String problem,
         @Nullable String silentNode) {
-    /** A restore stops once it has waited so long for one node. That is time enough for a restart. */
-    public static final Duration MOST_SILENCE = Duration.ofSeconds(Long.getLong("switchyard.restoreSilenceS", 120));
-
     public enum Stage {
         /** Nothing is under way. */
         @JsonProperty("none")

@@ -40,6 +40,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One node's part in a restore from state: what it does for the {@link RestoreDriver}, and the routes of {@code switchyard restore}. */
 public final class NodeRestores implements AutoCloseable {
+    /** A restore stops once it has waited so long for one node. That is time enough for a restart. */
+    public static final Duration MOST_SILENCE = Duration.ofSeconds(Long.getLong("switchyard.restoreSilenceS", 120));
+
     static final int CHECK = 203;
     static final int LOAD = 204;
     static final int SWAP = 205;

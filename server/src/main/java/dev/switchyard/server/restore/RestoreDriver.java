@@ -187,7 +187,7 @@ final class RestoreDriver implements AutoCloseable {
                 }
             });
             Map.Entry<String, Long> quietest = Collections.min(heardMs.entrySet(), Map.Entry.comparingByValue());
-            if (Loop.nowMs() - quietest.getValue() > LoadProgress.MOST_SILENCE.toMillis()) {
+            if (Loop.nowMs() - quietest.getValue() > NodeRestores.MOST_SILENCE.toMillis()) {
                 throw ArchiveException.unreachable(
                         quietest.getKey()
                                 + " does not answer, and a restore needs every node. Start it, or found the cluster again without it");

@@ -160,7 +160,7 @@ public final class ArchiveHost {
         }
 
         @Override
-        public Supplier<StoredSnapshot> snapshot(GroupId group, StoredSnapshot base) {
+        public Supplier<StoredSnapshot> snapshot(GroupId group, long line, StoredSnapshot base) {
             // Any replica may have made the base, and that one is asked for the next.
             Replica<?> any = world.oneOf(cluster.replicasOf(group));
             return upload(group, leader -> {
@@ -170,14 +170,14 @@ public final class ArchiveHost {
                 // A real upload goes on beside the cuts, which keep the older snapshot meanwhile.
                 return newest == null || (!base.equals(GroupArchive.NO_SNAPSHOT) && world.chance(dawdling / 4))
                         ? base
-                        : archive.of(group).putSnapshot(base, shelf.filesOf(asked, newest));
+                        : archive.of(group, line).putSnapshot(base, shelf.filesOf(asked, newest));
             });
         }
 
         @Override
-        public Supplier<?> putEntries(GroupId group, long afterIndex, long throughIndex) {
+        public Supplier<?> putEntries(GroupId group, long line, long afterIndex, long throughIndex) {
             return upload(group, leader -> {
-                archive.of(group)
+                archive.of(group, line)
                         .putEntries(
                                 afterIndex,
                                 throughIndex,
