@@ -18,4 +18,4 @@ Its first cut builds on nothing, and the earlier line expires with its last cut.
 
 **What is left.** Both signs can be missed together: the group passes its old index while another has no leader, and the trail never hears of the command, or there was none. A hash chain over each group's entries would close that.
 
-`LineTest` and `ArchivedOldDisksTest` fail without the fix, as does the story `declared` of [the rig](../testing-0.7/restores/losses.py).
+`LineTest` and `ArchivedOldDisksTest` test it, and the story `declared` of [the rig](../testing-0.7/restores/losses.py) showed it.

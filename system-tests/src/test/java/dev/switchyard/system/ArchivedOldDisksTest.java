@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 /** All machines come back from their images, and begin another history than the one in their archive. */
 class ArchivedOldDisksTest extends ArchivedCluster {
     @Test
-    void whatIsAcceptedAfterwardsOutlastsTheCluster() throws IOException {
+    void whatIsAcceptedAfterwardsOutlastsTheCluster() throws IOException, InterruptedException {
         found(4, 1);
         takeImages();
         sendAndAwaitSealed();
@@ -29,7 +29,7 @@ class ArchivedOldDisksTest extends ArchivedCluster {
     }
 
     @Test
-    void aCharterServesOneRestore() throws IOException {
+    void aCharterServesOneRestore() throws IOException, InterruptedException {
         found(4, 1);
         awaitArchived();
         Settings settings = cluster.settings();
@@ -49,7 +49,7 @@ class ArchivedOldDisksTest extends ArchivedCluster {
         assertThat(cluster.run("restore", moved).exits(1).stderr()).contains("this one's charter");
     }
 
-    private void takeImages() throws IOException {
+    private void takeImages() throws IOException, InterruptedException {
         cluster.local().killAll();
         for (String node : cluster.local().names()) {
             RestartBesideADeadNodeTest.copy(cluster.local().data(node), folder.resolve(node));
