@@ -26,7 +26,7 @@ Both were found by asking what the code takes for granted, and then shown on nod
 
 ## What held
 
-One run each, on a crowded machine, with small windows and little data.
+One or two runs each, on a crowded machine, with small windows and little data.
 
 | Story | What |
 | --- | --- |
@@ -34,14 +34,15 @@ One run each, on a crowded machine, with small windows and little data.
 | `older`, `moved` | Archives and last backups of 0.5 and 0.6 |
 | `twice` | Stored acks and two shards, lost in a guarded ramp, restored to four nodes, lost again and restored to three |
 | `repair` | A user's jars, lost seconds after the guard's rollback. The repair had just ended. |
-| `corrections` | Lost during a backfill of 200,000 events |
+| `corrections` | Lost during a backfill of 200,000 events, two seconds after a restatement was asked for |
+| `cramped` | Nodes with no disk to spare are refused. A cluster that was closed for a move comes back closed, as `status` says, until `reopen`. |
 | `growth` | Three nodes became six, with a split and moves, and four cuts were kept. Each was whole. |
 | `interrupted` | With TLS, the command and the first or another node were killed early, and as the nodes started again |
 | `damage` | A cut and a run of entries were cut short or changed, and the run deleted |
 | `store` | MinIO was away for 135 s, and a node for the last 75 of them |
 | `commands` | 1,732 commands in 20 s left the archive at most 7 s behind. A ramp with a step every 10 s left it 8 s behind, and moves 7. A cut takes milliseconds here, so a large cluster may still starve. |
 
-In the first runs of `upgrade well`, `twice`, `corrections`, `growth`, `damage` and `store`, the rig called `audit` wrongly, so those runs show nothing of it.
+In the runs of `upgrade well`, `growth`, `damage` and `store`, the rig called `audit` wrongly, so they show nothing of it. `store` also killed MinIO as the restore began, and met the first edge below. It now waits for the download, and has not run so.
 
 ## Rough edges
 
