@@ -44,7 +44,11 @@ These are medians and ranges of µs of CPU an event, without compilers. Only `me
 **The ack times are not equal:** part of the gain is bought with 10 ms on the median. The p99 was 50 to 120 ms after, and 30 to 180 before, but for two spans of seconds. Two of the old build's runs had a starved host, and its third is the lower end of each range.
 At such low rates about half of the cost is there at any rate.
 
-These loads were not run with a user's jar, and no run beside release 0.6 was made: of all these changes, judged acks in one zone get only the replies and the kept scan.
+Bytes between nodes are counted on their sockets, and come out about a tenth below what addition gives, for a cause that was not found. No cost was taken with a user's jar.
+
+**Judged acks cost what 0.6's do.** In one zone they get only the replies and the kept scan. Side by side on six crowded cores of a Xeon, at 250,000 events/s, 0.6 took 4.50, 4.34 and 4.04 µs, and 6b0b351c took 4.42, 4.29 and 4.11, at equal ack times. They were not compared at 2M/s.
+
+`chaos --acks stored` kept every promise through seven kinds of fault, but its rates are too low for an entry to be sorted first. The simulator sorts so in every other inbox, and `bench` was exact on six nodes at 200,000 events/s, with a huge tenant, a jar and a kill.
 
 ## By stage
 
