@@ -9,6 +9,8 @@ By a tester, a model, who wrote none of their code. **No event was lost or count
 | [A handover restarted the vote-out](../bugs/a-handover-restarted-the-vote-out.md) | `chaos --acks stored --seed 11` |
 | [Status advised giving up an intact inbox](../bugs/status-advised-giving-up-an-intact-inbox.md) | `declared` |
 
+With the fixes, the same `chaos` command kept every promise, with 445,484 stored acks. Most scenarios below ran once, before the fixes.
+
 ## The rig
 
 From the root of a built checkout: `PORT=11000 python3 journal/testing-0.7/stored-acks/run.py SCENARIO`. Each takes two to four minutes.
