@@ -6,6 +6,7 @@ Each disk is a tmpfs, so run it in a mount namespace: unshare -m scenes.py SWITC
   kills     three small nodes grow to six under stored acks; each move loses its source, its target or control's leader
   shrink    a full replica is killed as it remakes its snapshot; then the archive is restored into a new cluster
   behind    a full replica stays away until its leader has trimmed the log, and then --remember is shortened
+  young     a replica fills with entries that have yet to expire, beside an archive, and --remember is soon shortened
   mixed     unequal nodes of which half run the release in OLD; then the rest are upgraded, and the cluster is finalized
 """
 import collections
@@ -51,6 +52,11 @@ def start(n, megabytes=None, program=switchyard, how=("--found",)):
 def kill(n):
     nodes[n].kill()
     nodes.pop(n).wait()
+
+
+def fill(n, spare_mb):
+    megabytes = shutil.disk_usage(f"n{n}").free // 2**20 + 1 - spare_mb
+    subprocess.run(["dd", "if=/dev/zero", f"of=n{n}/other", "bs=1M", f"count={megabytes}"], capture_output=True)
 
 
 def status():
@@ -128,14 +134,14 @@ is_back = lambda now: now["caught_up"] and not now["nodes"][0]["disk_low"]
 
 
 def healthy():
-    found([800] * 6, "--retain-log", "20s")
+    found([150] * 6, "--retain-log", "20s")
     run("retention", "--remember", "60s")
     for turn in range(4):
         load(f"turn{turn}", 15000, 45, "--huge", "40", "--burst", "4", "--seed", str(turn))
         wait(45)
     say("moves while healthy:", len(moves))
     load("filled", 15000, 100)
-    subprocess.run(["dd", "if=/dev/zero", "of=n0/other", "bs=1M"], capture_output=True)
+    fill(0, spare_mb=0)
     wait(45)
     os.remove("n0/other")
     say("freed")
@@ -170,10 +176,13 @@ def kills():
 
 def shrink():
     os.mkdir("archive")
-    found([130, 1200, 1200], "--retain-log", "20s", "--archive", os.path.abspath("archive"))
-    load("all", 60000, 150)
-    say("full:", watch(is_full, 220))
-    say(run("retention", "--remember", "10s").splitlines()[0])
+    found([400, 1200, 1200], "--retain-log", "20s", "--archive", os.path.abspath("archive"))
+    load("all", 30000, 170)
+    wait(130)  # Until its snapshots hold identities that are older than the lateness.
+    fill(0, spare_mb=3)
+    say("full:", watch(is_full, 30))
+    run("retention", "--remember", "10s")
+    say("shortened")
     for delay_s in (0, 0.05, 0.2):
         seen, deadline = open("n0.log").read().count("Making the snapshot"), time.time() + 25
         while time.time() < deadline and open("n0.log").read().count("Making the snapshot") == seen:
@@ -184,6 +193,7 @@ def shrink():
         kill(0)
         say("killed", delay_s, "s into a shrink")
         start(0)
+    os.remove("n0/other")
     say("back:", watch(is_back, 90))
     load("after", 5000, 20, "--wait-sealed")
     finish()
@@ -196,7 +206,7 @@ def shrink():
         subprocess.run(["umount", "-l", f"n{n}"], check=True)
     os.mkdir("new")
     os.chdir("new")
-    found([1200] * 3, "--await-restore")
+    found([1200] * 3, "--await-restore", "--stock-job")
     say(run("restore", "../archive"))
     after = export()
     say("rows before", len(before), "after", len(after), "equal", before == after, before[:2], after[:2])
@@ -208,8 +218,20 @@ def behind():
     say("full:", watch(is_full, 220))
     load("trickle", 3000, 360)
     wait(220)
-    say(run("retention", "--remember", "10s").splitlines()[0])
+    run("retention", "--remember", "10s")
+    say("shortened")
     say("back:", watch(is_back, 240))
+    finish()
+
+
+def young():
+    os.mkdir("archive")
+    found([130, 1200, 1200], "--retain-log", "20s", "--archive", os.path.abspath("archive"))
+    load("all", 60000, 150)
+    say("full:", watch(is_full, 220))
+    wait(15)
+    run("retention", "--remember", "10s")
+    say("back:", watch(is_back, 480))
     finish()
 
 
@@ -231,7 +253,7 @@ def mixed():
 os.makedirs(home)
 os.chdir(home)
 try:
-    {each.__name__: each for each in (healthy, kills, shrink, behind, mixed)}[scene]()
+    {each.__name__: each for each in (healthy, kills, shrink, behind, young, mixed)}[scene]()
 finally:
     for child in [*nodes.values(), *loads.values()]:
         child.kill()
