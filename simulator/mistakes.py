@@ -747,6 +747,31 @@ MISTAKES = {
     "cut: one is made while the ledger has half a backup": [
         ("restore/Reading", "ledger.inheritedThroughS().isEmpty() ?", "false ?"),
     ],
+    "room: nodes only give logs away, and never swap": [
+        ("RoomPlanner", "(back == null || mayMove(back, taker, giver))", "back == null"),
+    ],
+    "room: a move puts two replicas in one zone": [
+        ("RoomPlanner", "Placement.overlap(to, others) <= Placement.overlap(from, others)", "true"),
+        ("ReplicaBalancer", "&& Placement.overlap(member(step.to()), others) <= Placement.overlap(member(step.from()), others)", ""),
+    ],
+    "room: a replica may go back to the node that it left": [
+        ("RoomHistory", "return awayUntilMs.containsKey(new Departure(group, node));", "return false;"),
+    ],
+    "room: any number of copies run at once": [
+        ("ReplicaBalancer", "moving.size() <= takers.size() / NODES_FOR_EACH_COPY &&", ""),
+    ],
+    "room: nodes are evened out although all have enough": [
+        ("RoomOutlook", "Math.max(COMFORTABLE, mean + LEAST_GAIN)", "mean + LEAST_GAIN"),
+    ],
+    "room: replicas move between nodes that share a disk": [("RoomOutlook", "growth.sharesDisk()", "false")],
+    "room: a log that outgrows every node is not spread at a low rate": [
+        ("ControlLeader", "history.hasOutsizedLog() ? 0 : leastEvents", "leastEvents"),
+    ],
+    "room: the forecast leaves out the log": [("RoomForecast", "this.entries = entries;", "this.entries = List.of();")],
+    "room: growth is sent to an older release": [("IdentityRoom", "held.tellsGrowth ?", "true ?")],
+    "room: a store that gets no entries forgets nothing": [
+        ("DiskIdentityStore", "public void forgetWhatIsDue() { requireOpen(); tend();", "public void forgetWhatIsDue() { requireOpen();"),
+    ],
 }
 
 

@@ -12,7 +12,7 @@ Can [placing replicas by their growth](../room-follows-growth.md) hurt a cluster
 | Replicas stay in different zones | All, five times a second | Held. |
 | A kill does not spoil a snapshot that is being made again | `shrink`, with an archive, which is then restored | Exact. The new cluster exported the same 22,763 rows. One kill, within milliseconds of the log's line. |
 | A full replica catches up after a shorter `--remember` | `behind`: its leader has trimmed the log | Back after 139 s, at the leader's next trim. |
-| | `young`: its disk is full of entries that have yet to expire | YOUNG |
+| | `young`: its disk is full of entries that have yet to expire | Not back after 250 s. |
 | A cluster with nodes of 0.6 moves nothing for room | `mixed`: three of six run 0.6, and disks differ | Exact, and no move. None began in the 110 s after `upgrade finalize` either; control may watch rates for 120 s first. |
 
 A replica that a given-up move left behind [went on copying its log](../bugs/target-of-a-given-up-move-went-on-copying.md). That was seen on other machines, and reproduced in a test.
