@@ -98,6 +98,7 @@ written before any code.
 | | [Twelve machines](twelve-machines.md) | What does each hold with stored acks, a full memory and one machine sick? |
 | | [Blocks from the gateway](blocks-from-the-gateway.md) | What does an event cost in bytes and CPU if the gateway makes its block? |
 | | [One loop for an entry](one-loop-for-an-entry.md) | What does a shorter chain of threads save? |
+| | [The cost of a stored event](cost-of-a-stored-event.md) | What do an inbox's bytes and entries cost, and when is an entry sorted? |
 | | [Real traffic](real-traffic.md) | What does Meterline's load cost now, and why is it not six times cheaper? |
 | | [Worker feed](worker-feed.md) | What does a worker cost, and why is a ramp dearer? |
 | | [Worker tallies](worker-tallies.md) | What halved the workers' cost, and what do other aggregates cost beside sums? |
