@@ -49,13 +49,25 @@ It found one bug before this landed. A node that had just started took the clust
 
 ## Figures
 
-[`measure.py`](long-work/measure.py) sends 24 million events of 40,000 tenants, which make 3.6 million rows in windows of 2 s and 10 s. That is 7 events a row, so rows weigh far more than at full size.
-Three nodes and the command shared five busy cores, so CPU time and bytes say more than seconds.
+[`measure.py`](long-work/measure.py) sends events of 40,000 tenants, in windows of 2 s and 10 s. The large size has 24.8 million events and 3.6 million rows, so rows weigh a hundred times more than at full size.
+The small one has 1.3 million events under 0.6, and 1.7 million now. Three newly started nodes and the command shared eight cores, beside three other such clusters on an otherwise idle machine.
+Old and new ran alternately three times. One run of 0.6 passed its time limit, which also spoilt the restatements of the next. Times are the whole command's, of which 2 s are its start, a worker's, and a tick.
 
-| | 0.6 | Now |
-| --- | --- | --- |
-| Restating with no difference | 20.8 CPU-s, 7.7 GB read | 13.0 to 13.8 CPU-s, 1.6 GB read |
-| Restating when every row differs | not run | 19 to 21 s, 41 to 51 CPU-s |
+| | 0.6, small | Now, small | 0.6, large | Now, large |
+| --- | --- | --- | --- | --- |
+| `events` over HTTP, thousands a second | 61, 87 | 207 to 278 | 50, 85 | 292, 327, 403 |
+| `events` by the command | 14, 17 | 50 to 59 | 22, 23 | 121, 147, 173 |
+| Restating, no row differs (one run) | 2.5 s | 3.5 s | 16.9 s, 44 CPU-s, 18.8 GB read | 7.0 s, 14 CPU-s, 1.7 GB read |
+| A dry run over HTTP, every row differs | 2.1, 3.6 s | 3.4 to 4.8 s | 31.1 s | 11.9, 15.2, 15.5 s |
+| Restating, every row differs | 5.1 to 9.3 s | 5.4 to 5.7 s | 30.7, 34.8 s | 18.1, 20.5, 21.8 s |
+| Restating one tenant | 2.3, 2.7 s | 1.8 to 2.5 s | 3.4 s, 1.4 GB read | 2.3 to 3.2 s, 0.4 to 0.5 GB read |
+| Auditing one tenant | 2.0, 2.6 s | 2.0 to 2.6 s | 2.6 s, 0.5 GB read | 2.1 to 2.7 s, 0.2 GB read |
+| Auditing a window of 10 s | 1.7, 2.1 s | 2.5 to 3.0 s | 2.2 s | 2.9 to 3.7 s |
+
+- **The goal of 500,000 events a second for `events` is missed.** One thread writes a listing's JSON, and the command parses each page again.
+- Restating took 1.7 million events for each CPU second of the whole cluster, with its rows. The goal was 2 million.
+- **What fitted in memory before is now about a second slower,** an audit most of all, since both sides go through files.
+- The script then rounded its totals before it doubled them, and so reported a difference of 1 that was its own. So the new code's totals were not checked in these runs. It now adds decimals.
 
 ## What stands in the way
 

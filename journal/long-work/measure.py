@@ -6,7 +6,7 @@ Usage: measure.py CHECKOUT DIR PORT SECONDS [PART...]
 It sends 500,000 events a second for so many seconds, unless DIR has them already, and leaves DIR for the next run.
 The parts are events, tenant, audit, dry, restate and live. The default is all.
 """
-import datetime, json, os, subprocess, sys, threading, time, urllib.parse, urllib.request
+import datetime, decimal, json, os, subprocess, sys, threading, time, urllib.parse, urllib.request
 
 checkout, folder, port, seconds = sys.argv[1:5]
 parts = sys.argv[5:] or ["events", "tenant", "audit", "dry", "restate", "live"]
@@ -65,7 +65,7 @@ def totals(span):
     by_tenant = {}
     for row in rows:
         by_tenant[row["tenant"]] = by_tenant.get(row["tenant"], 0) + row["count"]
-    return by_tenant, round(sum(float(row["sum"]) for row in rows))
+    return by_tenant, sum(decimal.Decimal(row["sum"]) for row in rows)
 
 
 def list_by_command(span, tenant, expected):
@@ -88,8 +88,7 @@ def list_by_http(span, tenant, expected):
 
 
 def acks():
-    report = json.loads(run("load", "--rate", 100000, "--for", "15s", "--late", 0, "--json"))
-    return {name: value for name, value in report.items() if name.startswith("ack")}
+    return [line.strip() for line in run("load", "--rate", 100000, "--for", "15s", "--late", 0).splitlines() if "ack" in line.lower()][-1:]
 
 
 def main():
@@ -109,22 +108,21 @@ def main():
     largest, small = ranked[-1], ranked[len(ranked) // 2]
     print(f"{events:,} events, {by_tenant[largest]:,} of the largest tenant", flush=True)
     window = ["10s", iso(start + 10 + (end - start) // 30 * 10 - 10)]
-    for again in range(2):
-        if "events" in parts:
-            timed("events, command", by_tenant[largest], lambda: list_by_command(span, largest, by_tenant[largest]))
-            timed("events, HTTP", by_tenant[largest], lambda: list_by_http(span, largest, by_tenant[largest]))
-        if "tenant" in parts:
-            timed("audit --tenant", by_tenant[small], lambda: run("audit", *window, "--tenant", small))
-            timed("restate --tenant", by_tenant[small], lambda: run("restate", *span, "--with", "v1", "--tenant", small))
-        if "audit" in parts:
-            timed("audit", 5e6, lambda: run("audit", *window))
-        if "dry" in parts:
-            timed("restate, no difference, command", events, lambda: run("restate", *span, "--with", "v1"))
-            timed("dry run, all differ, HTTP", events, lambda: call(f"/v1/restate?from={span[1]}&to={span[3]}&with=v2&dry_run=true", "POST"))
+    if "events" in parts:
+        timed("events, command", by_tenant[largest], lambda: list_by_command(span, largest, by_tenant[largest]))
+        timed("events, HTTP", by_tenant[largest], lambda: list_by_http(span, largest, by_tenant[largest]))
+    if "tenant" in parts:
+        timed("audit --tenant", by_tenant[small], lambda: run("audit", *window, "--tenant", small))
+        timed("restate --tenant", by_tenant[small], lambda: run("restate", *span, "--with", "v1", "--tenant", small))
+    if "audit" in parts:
+        timed("audit", 5e6, lambda: run("audit", *window))
+    if "dry" in parts:
+        timed("restate, no difference, command", events, lambda: run("restate", *span, "--with", "v1"))
+        timed("dry run, all differ, HTTP", events, lambda: call(f"/v1/restate?from={span[1]}&to={span[3]}&with=v2&dry_run=true", "POST"))
     if "restate" in parts:
         for version, factor in (("v2", 2), ("v1", 1)):
             report = timed("restate, all differ, command", events, lambda: json.loads(run("restate", *span, "--with", version, "--json")))
-            assert abs(totals(span)[1] - factor * before) <= before * 1e-9
+            assert totals(span)[1] == factor * before
             print(f"  {report['adjustments']:,} adjustments, and the total is right", flush=True)
     if "live" in parts:
         print("acks alone:", acks(), acks(), flush=True)

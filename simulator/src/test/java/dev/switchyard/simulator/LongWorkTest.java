@@ -15,6 +15,7 @@ import dev.switchyard.core.revision.Work;
 import dev.switchyard.core.worker.Build;
 import dev.switchyard.core.worker.Task;
 import dev.switchyard.protocol.Bytes;
+import dev.switchyard.protocol.Durations;
 import dev.switchyard.protocol.Json;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.http.Response;
@@ -51,6 +52,7 @@ class LongWorkTest {
     private int compared;
     private int resumed;
     private int rewound;
+    private int audited;
 
     @Test
     void workThatIsTakenOverGivesWhatOneCallGives() {
@@ -87,6 +89,9 @@ class LongWorkTest {
             }
         }
         assertThat(compared).as("histories with differences").isGreaterThan((endSeed - firstSeed) / 5);
+        assertThat(losesCluster || audited > 0)
+                .as("faults in an audit with differences")
+                .isTrue();
         assertThat(resumed).as("faults after some progress").isPositive();
         assertThat(losesCluster || rewound > 0)
                 .as("faults with slices beyond the last progress")
@@ -146,7 +151,25 @@ class LongWorkTest {
             }
             assertThat(rowsOf(started)).as(name).hasSize((int) adjustments).doesNotHaveDuplicates();
 
+            auditDespiteFaults();
             assertRestated(finishDespiteFaults(restate()), adjustments);
+        }
+
+        private void auditDespiteFaults() {
+            long sizeS = simulation.settings.largestS();
+            ApiCall audit = ApiCall.to("/v1/windows/{size}/{start}/audit")
+                    .with("size", Durations.format(sizeS))
+                    .with("start", Instant.ofEpochSecond(target.untilS() - sizeS))
+                    .with("version", version);
+            ApiCall.Reply expected = call(audit);
+            assertThat(expected.isOk()).as(name + ": " + expected).isTrue();
+            CompletableFuture<ApiCall.Reply> ended = new CompletableFuture<>();
+            new Restater(simulation).follow(call(audit.with("no_wait", true)), ended::complete);
+            audited += work() != null && expected.json().required("differing").asInt() > 0 ? 1 : 0;
+            if (work() != null) {
+                fail(simulation.cluster.nodes.get(0));
+            }
+            assertThat(resultOf(ended)).as(name).isEqualTo(expected.json());
         }
 
         private ApiCall.Reply restate() {

@@ -19,10 +19,16 @@ class WhoBillsABackfillTest {
     private static final Map<String, String> TENFOLD = Map.of("scale", "10");
     private static final String NEIGHBOUR = TestBook.neighbourOf("acme");
 
-    private final Bills bills = new Bills();
-    private final Window window = bills.nextWindow();
+    private Bills bills;
+    private Window window;
 
     WhoBillsABackfillTest() {
+        begin(new Bills());
+    }
+
+    private void begin(Bills cluster) {
+        bills = cluster;
+        window = bills.nextWindow();
         bills.accept(bills.event("acme", "e", window.startS(), 1), bills.event(NEIGHBOUR, "e", window.startS(), 1));
         bills.done(new Command.Deploy("v2", null, TENFOLD));
         bills.seal(window);
@@ -59,6 +65,14 @@ class WhoBillsABackfillTest {
         assertThat(bills.invoice(NEIGHBOUR, window)).isEqualByComparingTo("1");
         assertThat(afterBackfilling2(NEIGHBOUR)).isEqualByComparingTo("3");
         assertThat(afterBackfilling2("acme")).isEqualByComparingTo("30");
+    }
+
+    /** Its logs cannot be told to pass over the neighbours' events. */
+    @Test
+    void soItDoesInAClusterThatHasYetToBeUpgraded() {
+        begin(Bills.atTheFirstClusterVersion());
+
+        oneTenantsRestatementLeavesTheRestOfItsBucketToTheOwner();
     }
 
     private void restate(@Nullable String tenant) {
