@@ -67,7 +67,7 @@ Old and new ran alternately three times. One run of 0.6 passed its time limit, w
 - **The goal of 500,000 events a second for `events` is missed.** One thread writes a listing's JSON, and the command parses each page again.
 - Restating took 1.7 million events for each CPU second of the whole cluster, with its rows. The goal was 2 million.
 - **What fitted in memory before is now about a second slower,** an audit most of all, since both sides go through files.
-- The script then rounded its totals before it doubled them, and so reported a difference of 1 that was its own. So the new code's totals were not checked in these runs. It now adds decimals.
+- The script then rounded its totals before it doubled them, and so reported a difference of 1 that was its own. So the new code's totals were not checked in these runs. It now adds decimals, and they were exact in a smaller run.
 
 ## What stands in the way
 

@@ -199,7 +199,8 @@ class LongWorkTest {
             archive.demandCutThrough(world.realMs() / 1000 + 1);
             simulation.stop();
             archive.close();
-            world.skip(world.oneOf(List.of(1_000L, 86_400_000L)));
+            long outageMs = world.oneOf(List.of(1_000L, 86_400_000L));
+            world.skip(work() == null ? 1_000 : outageMs); // The result of what has ended is kept for only a day.
             simulation = archive.restore(archive.newest(), simulation, "heir");
             world.runFor(1_000);
             resumed += work() == null ? 0 : 1;
