@@ -208,7 +208,7 @@ final class OneBuildBills {
         StepBuilds step = new StepBuilds(
                 partsByAttempt.getOrDefault(slice.attempt(), List.of()),
                 slice.basis().builds());
-        return Expected.rowsOf(usage, step.jobOf(version, owner));
+        return Expected.rowsOf(usage, step.jobOf(version, owner, usage));
     }
 
     private String ownerOf(Window window, Usage event) {

@@ -7,25 +7,29 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The builds of one step of backfills. A version runs once for each owner whose events it computes, and a patch may come
- * between two of those runs.
+ * The builds of one step of backfills. Its events are computed in several runs, which overlap with those of other steps, and a
+ * patch may come between two of them.
  *
- * @param named by version, the build that the step told the ledger of. Unless it is the oldest, a fence can miss one.
+ * @param parts all that its log's leader had computed when it offered the step, oldest first
+ * @param named by version, the build that the step told the ledger of. If another computed an event, a fence can miss that.
  */
 record StepBuilds(List<ComputedPart> parts, Map<String, String> named) {
-    /** The settings with which the version computed that owner's events. */
-    Map<String, String> jobOf(String version, String owner) {
-        List<ComputedPart> runs =
-                parts.stream().filter(part -> part.version().equals(version)).toList();
-        Build build = runs.stream()
-                .filter(part -> part.owner().equals(Lane.owner(owner)))
-                .findFirst()
-                .orElseThrow(() -> new Violation(version + " was not asked about a backfill of " + owner + "'s"))
+    /** The settings with which the version last computed those events of that owner's. */
+    Map<String, String> jobOf(String version, String owner, List<Usage> events) {
+        List<Build> builds =
+                events.stream().map(event -> lastBuild(version, owner, event)).toList();
+        builds.forEach(build -> Violation.unless(
+                build.id().equals(named.get(version)), "a step that ran %s names %s", build.id(), named));
+        return builds.get(0).settings();
+    }
+
+    private Build lastBuild(String version, String owner, Usage event) {
+        return parts.stream()
+                .filter(part -> part.version().equals(version)
+                        && part.owner().equals(Lane.owner(owner))
+                        && part.events().contains(event.identity()))
+                .reduce((earlier, later) -> later)
+                .orElseThrow(() -> new Violation(version + " was not asked about " + owner + "'s backfill " + event))
                 .build();
-        String oldest = runs.stream()
-                .map(part -> part.build().id())
-                .reduce(build.id(), (one, other) -> Build.isOlder(other, one) ? other : one);
-        Violation.unless(oldest.equals(named.get(version)), "a step that ran %s names %s", oldest, named);
-        return build.settings();
     }
 }

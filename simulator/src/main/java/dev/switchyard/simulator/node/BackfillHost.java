@@ -24,9 +24,10 @@ import dev.switchyard.protocol.Encoder;
 import dev.switchyard.protocol.GroupId;
 import dev.switchyard.protocol.Window;
 import dev.switchyard.server.ledger.TotalsSoFar;
+import dev.switchyard.simulator.check.Usage;
 import dev.switchyard.simulator.world.World;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalInt;
@@ -48,7 +49,7 @@ final class BackfillHost implements Backfiller.Host {
     private final PartitionState state;
     private final PartitionLeader leader;
     private final Backfiller backfiller;
-    private final Set<ComputedPart> parts = new LinkedHashSet<>();
+    private final List<ComputedPart> parts = new ArrayList<>();
     private BackfillCursor recorded = BackfillCursor.START;
     private boolean over;
 
@@ -129,7 +130,6 @@ final class BackfillHost implements Backfiller.Host {
 
     @Override
     public void read(long index, Consumer<Bytes> entry, Runnable failed) {
-
         node.machine.after(world.hopMs(), () -> {
             if (index > source.trimmedIndex()) {
                 entry.accept(source.log.get(index));
@@ -145,12 +145,13 @@ final class BackfillHost implements Backfiller.Host {
             Build build = run.head() == null
                     ? node.build(run.version())
                     : node.config().keptBuilds().get(run.head().build());
-            List<Commit> chunks = build == null ? null : rowsOf(run, build);
+            Set<Usage.Identity> events = new HashSet<>();
+            List<Commit> chunks = build == null ? null : rowsOf(run, build, events);
             if (build == null || chunks == null) {
                 failed.accept(OptionalInt.empty());
             } else {
                 if (run.head() == null) {
-                    parts.add(new ComputedPart(run.version(), run.task().lane(), build));
+                    parts.add(new ComputedPart(run.version(), run.task().lane(), build, events));
                 }
                 rows.accept(chunks);
             }
@@ -158,8 +159,9 @@ final class BackfillHost implements Backfiller.Host {
     }
 
     /** Null if the job fails. */
-    private @Nullable List<Commit> rowsOf(BackfillRun run, Build build) {
-        Job job = new BillingJob();
+    private @Nullable List<Commit> rowsOf(BackfillRun run, Build build, Set<Usage.Identity> seen) {
+        Job job = new BillingJob(
+                event -> seen.add(new Usage.Identity(event.tenant(), event.meter(), event.source(), event.id())));
         job.configure(build.settings());
         List<Commit> chunks = new ArrayList<>();
         CommitCheck check = new CommitCheck(node.cluster.charter.settings(), run.task(), build.id());
@@ -205,13 +207,7 @@ final class BackfillHost implements Backfiller.Host {
 
     @Override
     public void offer(AdjustmentSlice slice, Consumer<BackfillStanding> answer, Runnable failed) {
-        // Several steps are computed at once. All the rows of this one must be what the builds that it names make.
-        node.cluster.offering.accept(
-                slice,
-                parts.stream()
-                        .filter(part ->
-                                part.build().id().equals(slice.basis().builds().get(part.version())))
-                        .toList());
+        node.cluster.offering.accept(slice, List.copyOf(parts));
         node.cluster.askLedger(
                 node.machine,
                 GroupId.LEDGER,

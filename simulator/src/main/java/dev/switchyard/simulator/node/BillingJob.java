@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The stock job, with more settings: {@code users} counts sources as distinct users under that spelling, {@code surcharge_on} bills 10 more for each event whose id starts so,
@@ -26,7 +27,16 @@ public final class BillingJob implements Job {
     }
 
     private final StockJob stock = new StockJob();
+    private final Consumer<Event> watcher;
     private Map<String, String> settings = Map.of();
+
+    public BillingJob() {
+        this(event -> {});
+    }
+
+    BillingJob(Consumer<Event> watcher) {
+        this.watcher = watcher;
+    }
 
     @Override
     public void configure(Map<String, String> given) {
@@ -48,6 +58,7 @@ public final class BillingJob implements Job {
 
     @Override
     public void process(Event event, Meters meters) {
+        watcher.accept(event);
         String meter = event.meter();
         if (meter.equals(settings.get("fails_on"))) {
             throw new Bug();
