@@ -22,6 +22,7 @@ public final class AdjustmentKeys {
     public static final byte[] WORK = key('w');
     public static final byte[] SPARED = key('K');
     public static final byte[] RECOMPUTE_MARKS = key('A');
+    public static final byte[] DECLARED_DISKS = key('d');
 
     // Release 0.4 wrote the first three, and the last says that they are converted.
     public static final byte[] OLDER_STALE = key('D');
@@ -97,12 +98,12 @@ public final class AdjustmentKeys {
         return key.array();
     }
 
-    static Bytes value(long number) {
+    public static Bytes value(long number) {
         return new Encoder().putVarint(number).bytes();
     }
 
     /** 0 if nothing is stored. */
-    static long number(Bytes value) {
+    public static long number(Bytes value) {
         return value.isEmpty() ? 0 : new Decoder(value).getVarint();
     }
 }

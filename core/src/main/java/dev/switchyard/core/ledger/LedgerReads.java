@@ -76,6 +76,7 @@ public final class LedgerReads {
     private final ShardReportMerger rootDesk;
     private final Guarding guarding;
     private final RevisionBook revisions;
+    private final DeclaredDisks declaredDisks;
     private final long ignoredCommits;
     private final long refusedCommits;
     private final RowSpace space;
@@ -90,6 +91,7 @@ public final class LedgerReads {
             ShardReportMerger rootDesk,
             Guarding guarding,
             RevisionBook revisions,
+            DeclaredDisks declaredDisks,
             long ignoredCommits,
             long refusedCommits,
             RowSpace space) {
@@ -102,6 +104,7 @@ public final class LedgerReads {
         this.rootDesk = rootDesk;
         this.guarding = guarding;
         this.revisions = revisions;
+        this.declaredDisks = declaredDisks;
         this.ignoredCommits = ignoredCommits;
         this.refusedCommits = refusedCommits;
         this.space = space;
@@ -365,6 +368,11 @@ public final class LedgerReads {
     /** Every window that is due by this tick has sealed. */
     public long sealedThroughS() {
         return progress.sealedThroughS();
+    }
+
+    /** Copies of sealed windows hold only while this stays the same. See {@link DeclaredDisks}. */
+    public long historyMark() {
+        return declaredDisks.mark();
     }
 
     /** Whether retention has yet to pass any of these windows. */

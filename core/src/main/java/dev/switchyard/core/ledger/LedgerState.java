@@ -58,6 +58,7 @@ public final class LedgerState {
     private final Guarding guarding;
     private final ShardReportMerger rootDesk;
     private final RevisionBook revisions;
+    private final DeclaredDisks declaredDisks;
     private final Consumer<String> alarm;
     private @Nullable LedgerLeader leader;
     private long ignoredCommits;
@@ -91,6 +92,7 @@ public final class LedgerState {
                 sealed.adjustments(),
                 new RevisionBook.Ledger(
                         progress::timeS, progress::routing, restoration::leastPosition, guarding::leastBuilds));
+        declaredDisks = new DeclaredDisks(sealed.adjustments());
         rootDesk = new ShardReportMerger(progress, book, shadows, archive, guarding, revisions.lateStarts());
     }
 
@@ -150,6 +152,9 @@ public final class LedgerState {
         if (!restoration.isAwaited()) {
             entry.adjustments().forEach(revisions::take);
             entry.revisions().forEach(revisions::take);
+            entry.revisions()
+                    .forEach(step -> declaredDisks.notice(
+                            step, timeS(), progress.routing().clusterVersion()));
         }
         if (entry.restore() != null) {
             restoration.take(entry.restore(), archive, revisions);
@@ -367,6 +372,7 @@ public final class LedgerState {
                 rootDesk,
                 guarding,
                 revisions,
+                declaredDisks,
                 ignoredCommits,
                 refusedCommits,
                 space);

@@ -75,12 +75,14 @@ final class AdjustmentQuestions {
                         reads -> {
                             long fixedThroughS =
                                     reads.keepsAll(query.runs()) ? reads.sealedThroughS() : PeriodStanding.NONE_FIXED;
+                            long historyMark = reads.historyMark();
                             return standingLater(
                                     query,
                                     reads,
                                     encoded -> Messages.bytes(PeriodAnswer.newBuilder()
                                             .setStanding(Messages.wrap(encoded))
                                             .setFixedThroughS(fixedThroughS)
+                                            .setHistoryMark(historyMark)
                                             .build()));
                         },
                         Readers::prompt)
@@ -89,7 +91,10 @@ final class AdjustmentQuestions {
 
     static PeriodStanding decodePeriod(Bytes reply) {
         PeriodAnswer answer = Messages.parse(PeriodAnswer.parser(), reply);
-        return new PeriodStanding(decodeStanding(Messages.bytes(answer.getStanding())), answer.getFixedThroughS());
+        return new PeriodStanding(
+                decodeStanding(Messages.bytes(answer.getStanding())),
+                answer.getFixedThroughS(),
+                answer.getHistoryMark());
     }
 
     private static Supplier<Bytes> standingLater(

@@ -64,6 +64,7 @@ public final class RollUps {
     private int fetching;
     private long bytes;
     private long sweptS;
+    private volatile long historyMark;
 
     public RollUps(LedgerClient ledger, Settings settings, long limitBytes) {
         this.ledger = ledger;
@@ -71,6 +72,20 @@ public final class RollUps {
         this.limitBytes = limitBytes;
         fetchBytes = Math.min(MOST_FETCH_BYTES, limitBytes / 16);
         ladders = settings.windowsS().stream().collect(Collectors.toMap(sizeS -> sizeS, Ladder::lengthsS));
+    }
+
+    /** Before each read, with the ledger's {@link dev.switchyard.server.ledger.PeriodStanding#historyMark}. A new one voids all. */
+    public void follow(long mark) {
+        if (mark != historyMark) {
+            startOver(mark);
+        }
+    }
+
+    /** Fetches under way are for roll-ups that it no longer holds, so they add nothing. */
+    private synchronized void startOver(long mark) {
+        byRun.clear();
+        bytes = 0;
+        historyMark = mark;
     }
 
     /**

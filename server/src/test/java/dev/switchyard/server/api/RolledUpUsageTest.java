@@ -70,6 +70,9 @@ class RolledUpUsageTest {
     private final AtomicLong windowsRead = new AtomicLong();
     private volatile long nowS = FakeNode.LOG_TIME_S;
     private volatile long keptFromS;
+    /** Each one has other rows. */
+    private volatile long historyMark;
+
     /** As while a restore is awaited. */
     private volatile boolean hidden;
 
@@ -92,7 +95,7 @@ class RolledUpUsageTest {
         node.answers.put("periodStanding", call -> {
             boolean kept = ((WindowRun) ((List<?>) call[1]).get(0)).fromS() >= keptFromS;
             return CompletableFuture.completedFuture(
-                    new PeriodStanding(standing(), kept ? nowS : PeriodStanding.NONE_FIXED));
+                    new PeriodStanding(standing(), kept ? nowS : PeriodStanding.NONE_FIXED, historyMark));
         });
     }
 
@@ -114,6 +117,19 @@ class RolledUpUsageTest {
 
         assertThat(client.get(DECEMBER).json())
                 .isEqualTo(plainClient.get(DECEMBER).json());
+    }
+
+    @Test
+    void windowsThatSealedAgainAfterDeclareCurrentAreReadAgain() throws IOException {
+        JsonNode before = client.get(DECEMBER).json();
+        historyMark = 1;
+
+        assertThat(client.get(DECEMBER).json())
+                .isEqualTo(plainClient.get(DECEMBER).json())
+                .isNotEqualTo(before);
+        windowsRead.set(0);
+        client.get(DECEMBER);
+        assertThat(windowsRead).hasValue(0);
     }
 
     @RepeatedTest(5)
@@ -215,7 +231,7 @@ class RolledUpUsageTest {
 
     /** They grow with each second until the window seals. The later an hour, the higher its peak. */
     private Bytes rowsIn(Window window, String tenant) {
-        long amount = Math.min(nowS, SETTINGS.sealsAtS(window)) - DECEMBER_S + tenant.charAt(0);
+        long amount = Math.min(nowS, SETTINGS.sealsAtS(window)) - DECEMBER_S + tenant.charAt(0) - historyMark;
         return tenant.equals("nobody") ? Bytes.EMPTY : rows(tenant, amount);
     }
 

@@ -166,8 +166,12 @@ public final class RowReads implements AutoCloseable {
     CompletableFuture<PeriodStanding> standing(String tenant, Tiling tiling) {
         return node.clusterVersion().getAsInt() >= ClusterVersion.THIRD
                 ? ledger.periodStanding(tenant, tiling.runs(), tiling.adjusted())
+                        .thenApply(said -> {
+                            rollUps.follow(said.historyMark());
+                            return said;
+                        })
                 : ledger.invoiceStanding(tenant, tiling.runs(), tiling.adjusted())
-                        .thenApply(standing -> new PeriodStanding(standing, PeriodStanding.NONE_FIXED));
+                        .thenApply(standing -> new PeriodStanding(standing, PeriodStanding.NONE_FIXED, 0));
     }
 
     /** For one try at a reply that adds them to its windows' rows. */

@@ -158,10 +158,7 @@ public final class UsageRoute {
     private CompletableFuture<PeriodStanding> standing(String tenant, Tiling tiling) {
         return reads.standing(tenant, tiling)
                 .thenCompose(said -> said.standing().awaitsBackfills()
-                        ? ledger.hasBackfillsOf(tenant)
-                                .thenApply(recorded -> recorded
-                                        ? new PeriodStanding(said.standing().awaiting(null), said.fixedThroughS())
-                                        : said)
+                        ? ledger.hasBackfillsOf(tenant).thenApply(recorded -> recorded ? said.awaitingNothing() : said)
                         : CompletableFuture.completedFuture(said));
     }
 
