@@ -157,7 +157,7 @@ written before any code.
 | | [What `chaos` could not see](blind-spots-of-chaos.md) | Which gaps let bugs by, and how were they closed? |
 | | [Checking the promises of 0.5](checking-the-promises-of-0.5.md) | Does a record of faults under load bear out each promise? |
 | | [Testing 0.6](testing-0.6.md) | What did testers find in 0.5 and in its fixes, and what did those cost? |
-| | Testing 0.7: [an event's path](testing-0.7/event-path.md), [sick machines](testing-0.7/sick-machines.md), [late events and the sink](testing-0.7/late-and-sink.md) | What did new testers find in each mechanism? |
+| | Testing 0.7: [an event's path](testing-0.7/event-path.md), [sick machines](testing-0.7/sick-machines.md), [late events and the sink](testing-0.7/late-and-sink.md), [stored acks](testing-0.7/stored-acks.md), [restores](testing-0.7/restores/README.md), [room](testing-0.7/room.md), [corrections](testing-0.7/corrections/README.md), [seeds](testing-0.7/seeds.md) | What did new testers find in each mechanism? |
 | | [Ordinary mistakes](ordinary-mistakes.md) | What did new bad inputs break? |
 | | [Safeguards](safeguards.md) | Does each test fail without its safeguard? |
 | | [A quicker CI](quick-ci.md) | Why did it take 30 minutes on idle cores? |

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All machines come back from their images, and begin another history than the one in their archive. */
 class ArchivedOldDisksTest extends ArchivedCluster {
@@ -47,6 +48,29 @@ class ArchivedOldDisksTest extends ArchivedCluster {
         assertThat(cluster.run("restore", first).exits(1).stderr()).contains("this one's charter");
         Path moved = Files.move(second, folder.resolve("moved"));
         assertThat(cluster.run("restore", moved).exits(1).stderr()).contains("this one's charter");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "both pass for one owner; see journal/bugs/one-charter-two-restores.md",
+            withExceptions = AssertionError.class)
+    void norDoItsHeirsShareAnArchiveThatTheyAreGivenLater() throws IOException, InterruptedException {
+        found(4, 1);
+        awaitArchived();
+        Settings settings = cluster.settings();
+        Path first = Path.of(Objects.requireNonNull(cluster.status().retention().archive()));
+        Path second = folder.resolve("second");
+        cluster.close();
+        cluster = TestCluster.awaitingRestore(3, settings, Retention.defaults(settings))
+                .start();
+        takeImages();
+        cluster.done("restore", first);
+        cluster.done("retention", "--archive", second);
+        awaitArchived();
+        goBack();
+        cluster.done("restore", first);
+
+        cluster.run("retention", "--archive", second).exits(1);
     }
 
     private void takeImages() throws IOException, InterruptedException {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A log goes on from an old disk, and writes other entries at indexes that the archive has. */
 class LineTest {
@@ -35,6 +36,17 @@ class LineTest {
     void soIsOneThatWasDeclaredCurrentAndNeverSeenBehind() {
         writeOthers();
         cluster.control = new Reading.OfControl(1, 2, 50, 99);
+        var unused = cluster.tryCut();
+
+        assertThat(cluster.download(cluster.cut())).isEqualTo(cluster.held());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nothing compares the two histories; see journal/bugs/old-disks-spoil-the-archive.md",
+            withExceptions = AssertionError.class)
+    void andOneThatWasNeither() {
+        writeOthers();
         var unused = cluster.tryCut();
 
         assertThat(cluster.download(cluster.cut())).isEqualTo(cluster.held());
