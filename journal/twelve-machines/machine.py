@@ -7,6 +7,7 @@ import collections
 import json
 import re
 import shutil
+import subprocess
 import sys
 import time
 from pathlib import Path
@@ -44,12 +45,8 @@ def counters(data, link):
     for _, name, _, user, kernel in stats(Path(f"/proc/{node}/task").glob("*/stat")):
         threads[re.sub(r"[-#]?\d.*", "", name) if not name.startswith("C") else name] += user + kernel
     traffic = {name: int(Path(f"/sys/class/net/{link}/statistics/{name}").read_text()) for name in ("rx_bytes", "tx_bytes", "tx_packets")}
-    inboxes = 0
-    for file in Path(data).glob("*/inbox*/**/*"):
-        try:
-            inboxes += file.stat().st_size
-        except OSError:
-            pass
+    sizes = subprocess.run(["du", "-sb", *Path(data).glob("logs/inbox-*"), "/dev/null"], capture_output=True, text=True).stdout
+    inboxes = sum(int(line.split()[0]) for line in sizes.splitlines())
     return {"at": time.time(), "seconds": seconds, "threads": threads, **traffic,
             "free": shutil.disk_usage(Path(data).parent).free, "inboxes": inboxes}
 
