@@ -13,3 +13,97 @@ Two more need the main job's own size, since deliveries pass through relays only
 
 4. Do stored acks work through the grid, with TLS? A few minutes answer that.
 5. Does the main job hold whole with stored acks, through the faults of 0.6's run, and where does its time go?
+
+[The main job's answer](where-the-time-goes.md#with-stored-acks) is with its earlier tables.
+
+## The method
+
+[The rig](where-the-time-goes/rig) ran two clusters side by side, each with three senders that choose their nodes. [spans.py](twelve-machines/spans.py) and [machine.py](twelve-machines/machine.py) made the figures.
+
+```sh
+rig found RUN NODES... --no-tls --windows 10s,1m --lateness 1m --max-future 10s --retain-log 0 --remember 60s      # three zones
+rig node RUN NAME DATA -Xms1500m -Xmx1500m -XX:+AlwaysPreTouch -Dswitchyard.mostIdentities=CAP     # 330 times a machine's rate
+STEPS=... THREADS=4 CHOOSE=on rig load RUN K/3 ZONE RATE 7 RESULTS --step-time 25s --acks stored
+rig stutter DATA 283      # on a log's leader, from 140 s on
+rig ramp RUN 180s         # at 170 s; it reaches 100% before the load ends
+```
+
+Four steps lead up to the rate in the first 100 s. The figures cover every span from the stutter's start to the end, so they include the deploy, and leave out the cold start.
+
+**The machines decide a fifth of the result.** The same build at the same rate left one cluster's median machine idle for 30% of its time, and the other's for 15%.
+The main job ran at the same time, maybe on the same hosts: spans of each went bad when the other started or copied logs.
+
+@RESULTS@
+
+## How it got there
+
+These runs stepped the rate up every 40 s, with the stutter and a ramp, and a cap that was reached only at the top. So they flatter a build: memory was mostly empty, and the ramp young.
+Each row is on other machines.
+
+| Build | The last step with a typical p99 under 250 ms | The most that it carried | Bytes that nodes sent for an event |
+| --- | --- | --- | --- |
+| Inboxes of rows, an entry for each request (a2e0fb6a, unreleased) | 120,000 | Windows fell behind from 160,000 | 500 |
+| The same, with judged acks | 80,000 | 200,000 to 220,000 | 280 |
+| Inboxes of blocks, an entry each 25 ms, few entries at homes | 120,000 | 180,000 to 190,000 | 330 |
+| And senders spare busy nodes | 150,000 | 200,000 | 300 |
+| And sorted before the store, gzipped replies, rounds out of step, inboxes placed evenly | 175,000 and 200,000 | 190,000 and 215,000 | 190 |
+
+### Bytes and messages are the cost
+
+The first profile had the tunnels at 25% of a machine, and the node's own time in the kernel at 11%. A bare TCP sender between two such machines showed why. Two pairs differed threefold, so these are rough.
+
+| | CPU at each end |
+| --- | --- |
+| A byte | 2 to 8 ns, about 4.5 |
+| A small message | 40 to 650 µs, about 150 |
+| A write with its sync | 250 µs, and 0.5 ns a byte |
+
+So a row of 104 bytes, copied to two followers and delivered once, cost 3 µs on the wire: as much as all of the Java code. That ordered the work: blocks in the inbox, fewer entries, smaller replies.
+
+### Senders spare busy nodes
+
+At 120,000 the median machine was idle for 24% of its time, and the busiest for 5%. With 12 logs on 11 well machines one leads two, and hosts hold others back.
+Such a node still answers a stored ack promptly, while its logs fall behind. So choosing by delay moved nothing.
+
+| Option | Verdict |
+| --- | --- |
+| More and smaller logs, so that leaders divide evenly | Not tried. It adds entries, and does nothing about a slow host. |
+| Of two nodes, take the one with the emptier cores | Not tried. Readings are half a second old and requests are half of a node's work, so it would swing between none and double. |
+| A busy node delays its replies | Not tried. It would move any balancer, but spends the very time that is bounded. |
+| **Replies say how busy the node is, and a sender slowly lowers the share of each that is over 75% and the median** | Chosen. Below 75% nothing changes, so traffic stays in its zone. |
+
+Side by side, with the same nodes' build, and senders with and without it, at 200,000:
+
+| | Idle: the busiest machine, the median | Ack median | Ack p99 of the typical span | At 225,000 |
+| --- | --- | --- | --- | --- |
+| Without | 3%, 5% | 195 ms | 1,243 ms | Acks of 3 s, windows a minute late |
+| With | 14%, 17% | 58 ms | 649 ms | Acks of 0.2 s, windows up to 10 s late |
+
+That overstates it. The first cluster's hosts took 13% against 8%, and one sender of the second was slow, so it was offered 6% less. What it shows is the spread: at 150,000 the busiest was 14 points from the median without, and 7 with.
+
+The first version sent the stutterer *more*, since it leads nothing and is idle, and among busy nodes its delays do not stand out. A node that control calls stalling now says 100. That change was not measured alone.
+
+### Smaller changes, not measured alone
+
+- **Inboxes are placed on the nodes that follow least.** Each had taken its owner's first log's nodes, so one machine had six replicas and another two.
+- **A relay passes deliveries on five times a second.** Once rounds were out of step, its beat of 25 ms would have called each leader about 25 times a second. At full size the cores went from 25.2 to 24.2, with other changes.
+- **An inbox waits for a home that still answers earlier runs.** It used to send a parcel again after 2 s, and a home that was behind spent a tenth of its node's CPU on those copies.
+
+### What failed
+
+- **Lower priority for homes, identities and workers** (nice 6, set from outside), so that acks go first. One pair of runs seemed to favour it, but the other cluster's hosts were worse and it was being traced.
+  In the next two pairs the lowered cluster was the one that fell behind, and at 165,000 its windows were 6 to 10 s late from the deploy on. Those were also the slower machines. It is not in.
+- **The guess of 150,000 was about right, for the wrong reason.** The cores run out at 200,000. Below that, bursts and their aftermath set the limit.
+
+## Past the limit it falls off a cliff
+
+Judged acks slow their senders down. Stored acks do not, until something tells the inboxes to stop.
+
+| Build | Offered | What happened |
+| --- | --- | --- |
+| No back-pressure | Up to 320,000 | Windows fell 265 s behind, each inbox grew to 5 GB, and two disks filled. It had not recovered when the run was ended, so its last windows were never checked. |
+| Inboxes stop when the median home is behind | Up to 240,000 | No disk filled. It carried 75,000 to 190,000, windows were 130 s late, and it was exact two minutes after the load. |
+| The same, with memory nearly full (a cap of 300 times the rate) | 175,000 and 200,000 | Replicas moved to relieve memory, which overloaded both clusters. Windows fell 180 s behind. Both runs were ended before their last checks. |
+
+It begins with one home, on the node that leads two logs. Every inbox then reads whole bundles back from its disk for that one home, which took 7 to 14% of each machine.
+Control meanwhile hands leaders from one saturated node to the next, about one every three seconds, and each handover replays a log. Neither is mended.
