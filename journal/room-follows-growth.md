@@ -74,6 +74,9 @@ No window was wrong. While the replicas moved, the ack p99 of 5 s was 18 to 89 m
 So a copy at full speed adds about 30 ms to the p99, with single spans of 100 to 450 ms more. **The patch is not in.** One clean pair shows too little to make every drain half as long again, and a copy of a snapshot would need the same.
 Separate machines must settle it, since there a copy also fills a link.
 
+[The main job on 69 machines](where-the-time-goes.md#with-stored-acks) ran before the damping below, with stored acks. Its disks grew at 3.5 to 4.4 MB/s, and each ended with 7 to 9 GB of 25 free. But that took 430 moves of 207 replicas.
+While they ran, the ack p99 of a typical span was 60 ms against 43, and windows took up to 4 s to turn final.
+
 ## Wrong guesses
 
 - **That each trade could begin as soon as it was found.** A replica was then copied up to four times, as one improvement led to the next.

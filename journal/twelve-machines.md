@@ -33,7 +33,51 @@ Four steps lead up to the rate in the first 100 s. The figures cover every span 
 **The machines decide a fifth of the result.** The same build at the same rate left one cluster's median machine idle for 30% of its time, and the other's for 15%.
 The main job ran at the same time, maybe on the same hosts: spans of each went bad when the other started or copied logs.
 
-@RESULTS@
+## The answer
+
+**Each machine holds 140,000 events/s: three runs of three, in every span. The target of 300,000 is missed.** 155,000 held in one run of two. Judged acks held no rate that was tried, and neither did 0.6.
+Every total of these runs was exact, and every ramp reached 100%. The build was 283ef7db, with the change of 15949536. A rate includes 1% of resends.
+
+| Acks | Events/s a machine | Cluster | Ack median | p99 of the typical span | Of the worst | Spans over 250 ms | To final: median, worst | The median machine: idle, taken by the host |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Stored | **140,000** | A | 38 | 108 | 190 | **0** of 29 | 198; 581 | 31%; 3% |
+| | | B | 35 | 97 | 224 | **0** | 156; 331 | 36%; 3% |
+| | | A | 41 | 117 | 217 | **0** | 293; 591 | 31%; 3% |
+| | 155,000 | A | 46 | 178 | 385 | 3 | 248; 786 | 26%; 4% |
+| | | B | 37 | 100 | 168 | **0** | 128; 222 | 32%; 3% |
+| | 165,000 | B | 42 | 132 | 686 | 6 of 27 | 176; 710 | 30%; 4% |
+| | 170,000 | B | 51 | 190 | 848 | 8 | 238; 4,899 | 26%; 5% |
+| Judged | 60,000 | A | 57 | 178 | 394 | 6 | 128; 290 | 55%; 4% |
+| | 90,000 | B | 59 | 148 | 3,004 | 9 | 52; 252 | 47%; 4% |
+| | 130,000 | B | 66 | 475 | 3,914 | 28 | 84; 778 | 37%; 3% |
+| Judged, release 0.6 | 60,000 | A | 76 | 316 | 394 | 29 | 156; 307 | 49%; 6% |
+
+Times are in milliseconds, and [spans/](twelve-machines/spans) has every 10 s. In each run the host took 14 to 48% of one machine, so more than one was sick. At 165,000 the stutter and the deploy began together.
+
+- **Memory was not brim-full.** The median node held 64% of its cap, and the fullest 75 to 80%. Two to four replicas moved in each stored run. With a cap a tenth tighter, 175,000 [collapsed](#past-the-limit-it-falls-off-a-cliff), and nothing lower was tried.
+- **The cold start still misses the bound.** The first span of every run had a p99 of 1 to 4 s, at 20,000. With stored acks the rest of the warm-up no longer does: in the three runs at 140,000, its worst later span had 173 ms, the widening included.
+- **Judged acks are worse here than [the same rate was before](where-the-time-goes.md#after-the-first-changes),** when 1 or 2 spans of 18 missed. These runs include the deploy, and their hosts took more. A regression is not ruled out.
+  At 130,000 the slowest 1% spent 285 ms in some leader's queue, a different one each time. A wall-clock profile at 90,000 showed no wait on the leader's own thread, which leaves its searches of the disk and its questions to other logs.
+
+### What stands in the way
+
+The median machine of B at 155,000, with the node's threads in the shares of a profile at 165,000:
+
+| | Percent of the machine | µs an event |
+| --- | --- | --- |
+| The tunnels and interrupts, for 260 bytes of JSON in and 190 bytes between nodes | 27 | 3.5 |
+| Taking a request: HTTP, scanning, packing | 7.5 | 1.0 |
+| The inbox: sorting by home, entries, its log's writers | 7 | 0.9 |
+| A home's leader: reading the run, filters, the block | 8.5 | 1.1 |
+| Followers' fingerprints, identity files, the log's writers | 5.5 | 0.7 |
+| Calls between nodes | 3 | 0.4 |
+| Compilers, reads and the rest of the node | 3.5 | 0.4 |
+| Workers, for both versions | 1.5 | 0.2 |
+| The disk, the host, and idle | 36.5 | |
+| **All that is used** | 63.5 | **8.2** |
+
+The p99 holds while about 30% is idle. So 300,000 needs 4.2 µs an event. **The node and its workers alone take 4.7, and no part of them is over a quarter.** The tunnels add 3.5, which a real network card would mostly not.
+So no one change reaches the target on these machines. The largest that are left, by arithmetic: copying an inbox's entry to the second follower only if the first is slow (0.45 µs), and [walking an event fewer times](cost-of-a-stored-event.md).
 
 ## How it got there
 
@@ -42,7 +86,7 @@ Each row is on other machines.
 
 | Build | The last step with a typical p99 under 250 ms | The most that it carried | Bytes that nodes sent for an event |
 | --- | --- | --- | --- |
-| Inboxes of rows, an entry for each request (a2e0fb6a, unreleased) | 120,000 | Windows fell behind from 160,000 | 500 |
+| Inboxes of rows, and an entry for each request | 120,000 | Windows fell behind from 160,000 | 500 |
 | The same, with judged acks | 80,000 | 200,000 to 220,000 | 280 |
 | Inboxes of blocks, an entry each 25 ms, few entries at homes | 120,000 | 180,000 to 190,000 | 330 |
 | And senders spare busy nodes | 150,000 | 200,000 | 300 |

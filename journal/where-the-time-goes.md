@@ -188,4 +188,67 @@ The shares are of the whole six minutes. Sending is the node's time in the kerne
 | 0.6 | 2.52, 2.47, 2.28 | 36, 114, 27 |
 | 08596fea | 2.58, 2.30, 2.24 | 88, 32, 28 |
 
-The main job at full size has not run on these changes.
+The main job at full size next ran with stored acks.
+
+## With stored acks
+
+The build was 81d16a4a. It is one run, on 69 two-core VMs in three zones with 25 GB of free disk each, and six senders of four cores. The load, TLS, the ramp and the faults were those of 0.6's run, with `--acks stored --choose on`.
+0.6 had 60 machines, which its disks did not outlast, so the two differ by more than the build. [stored-spans.txt](where-the-time-goes/stored-spans.txt) has every 10 s, and [stored-report.txt](where-the-time-goes/stored-report.txt) is what one `load` printed.
+
+**The job ran whole for the first time: 70 minutes, and a rollback from 100% under load. All 8.2 billion events were exact. Acks are eight times as quick, and the cores are no fewer.**
+
+| The 69 minutes at the full rate, with the faults | 0.6 | Stored acks | Target | Limit |
+| --- | --- | --- | --- | --- |
+| The typical ack | 138 ms | **17 ms** | 30, met | 5 |
+| The slowest 1% of acks: in the median 10 s; at the 90th percentile; in the worst | 375; 1,180; 3,800 | **52; 79; 3,306** | | 5 |
+| Spans whose ack p99 passed 100 ms | all | 17 of 414, or 4% | 2%, **missed** | 0 |
+| Those over 250 ms; over 1 s | 240 of 299 | 1; 1 | none over 1 s, **missed** | 0 |
+| From `end + grace` to final: typical; 90%; last | 178; -; 2,700 | 251; 496; 4,051 | 300, met | 15 |
+| Cores that nodes and workers used | 22.5 | 25.1 | 11, **missed** | 0.5 |
+| Bytes sent by nodes for an event | 410 | 346, with moved replicas | | 110 |
+| Bytes kept on disk for an event | 160 | 145 | | 96 |
+
+The limits are counted as above. A span's figure is the slower of the two middle senders'. Each sender alone had 2 to 189 spans over 100 ms, and in 236 at least one of the six did.
+The host took 57% of one sender's machine for a while near the end, and its acks then took up to 30 s.
+
+| Milliseconds | The typical request | The slowest 1% | Limit |
+| --- | --- | --- | --- |
+| In the sender, and on the way to the node and back | 4.9 | 16.7 | 2 |
+| Reading, decoding and replying | 2.6 | 6.0 | 0.1 |
+| **Storing: the wait for the inbox's next entry, and its commit** | **9.7** | **38.5** | 3 |
+
+| Percent of a machine's time | Half of them | 90% | The last |
+| --- | --- | --- | --- |
+| Computing: the node; workers | 12.7; 0.4 | 14.6; 0.5 | 17.7; 0.5 |
+| Sending and writing: the node in the kernel; tunnels and interrupts | 5.1; 14.6 | 5.9; 16.2 | 6.8; 19.7 |
+| Waiting for the disk | 1.2 | 1.5 | 3.1 |
+| Waiting for the host | 4.9 | 12.2 | 30.2 |
+| Idle | 60 | 66 | 69 |
+
+Idle machines now wait for work, and not for each other: 29,000 events/s is a fifth of [what one holds](twelve-machines.md).
+
+### Why the last ones were last
+
+| Fault | The worst span's ack p99, in 0.6 | With stored acks |
+| --- | --- | --- |
+| 200 ms added to one machine's packets | 2.1 s | 126 ms |
+| A disk held to 40 operations a second | 1.0 s | 56 ms |
+| Eight busy loops; 3% of packets lost | 0.5; 0.7 s | 51; 47 ms |
+| Frozen for 30 s, and its return | 2.6 s | 58 ms |
+| Destroyed, and its replicas rebuilt | 3.8 s | 94 ms |
+| A zone of 23 cut off for 90 s | 3.8 s | 148 ms |
+| **That zone's return** | 2.0 s | **3.3 s** |
+| The rollback | under no load | 57 ms |
+
+- **The zone's return is the one bad span,** for every sender. The likely cause is that senders go back to its nodes at once, while those have no inbox yet and are catching up. That was not traced.
+- **Ten of the 17 spans came in the minutes when hosts took 20 to 57% of three senders' machines.** Of the rest, two were the zone's, and three came together as the delay began and two other clusters started, maybe on the same hosts.
+- **Replicas moved 430 times, and there are only 207.** One log moved 11 times. In the 22 minutes after the zone's return about ten moved each minute, and windows took up to 4 s to turn final, where 0.4 had been the worst.
+  That build lacked [the damping of moves](room-follows-growth.md#wrong-guesses). The disks did end even, with 7 to 9 GB free.
+
+### What stands in the way of 11 cores
+
+The cost is in messages, and so goes by machines and not by events. A node uses 0.37 of a core at 29,000 events/s, and 0.72 at 155,000 in a cluster of 12.
+It sends about 1,000 packets a second. In a short trial before, half of them had data, and one machine switched threads 12,000 times a second. In a profile, calls between nodes were 31% of the node, and the writers of inboxes 14%, most of both in the kernel. Taking requests was 13%, and homes 15%.
+No one kind of message dominates: an inbox entry for nearly each request, deliveries through relays, the homes' entries, and the questions that follow a widening.
+
+By arithmetic, the same load on 24 machines would need about 12 cores, but its disks would fill in half an hour. On 69, the ways left are to send to fewer nodes, so that fewer inboxes each have more, or slower rounds, which spend the 2 s of slack that keep windows prompt. Neither was tried.
