@@ -12,7 +12,8 @@ The aim is 20,000 clean seeds of each kind on one commit. **It has not been met.
 | bddf86bd, with the first three fixes below | 1 to 1,201 | | 133, 231, 647 and 1179 |
 | 2a50952e | 1,100 to 1,634 | 1 to 1,394 | 1179 and 1490; 346, 382, 679, 882 and 1213 |
 | 6b0b351c, with all five | 1 to 487 | 1 to 1,162 | None |
-| f174522d | 1 to 238 | 1 to 544 | None |
+| f174522d | 1 to 307 | 1 to 704 | None |
+| e08b08f0 | 1 to 230 | 201 to 1,000 | None |
 
 Outside CI each seed was judged alone, without a batch's floor of checked invoices or its limits of CPU.
 
