@@ -39,6 +39,7 @@ abstract class RoleCases {
                     String path = template.replace("{size}", "2s")
                             .replace("{start}", start.toString())
                             .replace("{tenant}", "acme")
+                            .replace("{id}", "1")
                             .replace("/backup/windows", "/backup/windows?format=" + BackupFormat.FORMAT);
                     String needed = operation.at("/security/0/token/0").asText("any");
                     roles.forEach((caller, has) -> {
