@@ -46,9 +46,29 @@ At such low rates about half of the cost is there at any rate.
 
 Bytes between nodes are counted on their sockets, and come out about a tenth below what addition gives, for a cause that was not found. No cost was taken with a user's jar.
 
-**Judged acks cost what 0.6's do.** In one zone they get only the replies and the kept scan. Side by side on six crowded cores of a Xeon, at 250,000 events/s, 0.6 took 4.50, 4.34 and 4.04 µs, and 6b0b351c took 4.42, 4.29 and 4.11, at equal ack times. They were not compared at 2M/s.
+**Judged acks cost what 0.6's do.** In one zone they get only the replies and the kept scan. Side by side on six crowded cores of a Xeon, at 250,000 events/s, 0.6 took 4.50, 4.34 and 4.04 µs, and 6b0b351c took 4.42, 4.29 and 4.11, at equal ack times. [At 2M/s](#judged-acks-at-2m-events-a-second) they are level too.
 
 `chaos --acks stored` kept every promise through seven kinds of fault, but its rates are too low for an entry to be sorted first. The simulator sorts so in every other inbox, and `bench` was exact on six nodes at 200,000 events/s, with a huge tenant, a jar and a kill.
+
+## Judged acks at 2M events a second
+
+Releases 0.6 (2213ebee) and 5fb6f26d ran in turn on a 32-core AMD EPYC VM that ran nothing else, under 5fb6f26d's generator. Every total was exact, and every run took 1.98M events/s.
+
+```sh
+./switchyard bench --nodes-of BUILD/switchyard --warm 30s --windows 10s --warm-up 10s --seconds 15 --rate 2000000 --json
+```
+
+Each cell is CPU seconds for a million events, and the ack p50 and p99 in ms.
+
+| Phase | Build | Round 1 | Round 2 | Round 3 | Median cost |
+| --- | --- | --- | --- | --- | --- |
+| Two versions, 15 s | 0.6 | 2.77; 18.8, 157 | 2.37; 21.9, 235 | 2.37; 16.6, 28 | 2.37 |
+| | 5fb6f26d | 2.28; 16.5, 217 | 2.41; 20.7, 158 | 2.23; 15.8, 30 | 2.28 |
+| The shadow before it, 40 s | 0.6 | 2.97; 16.9, 38 | 2.49; 15.6, 28 | 2.43; 16.0, 32 | 2.49 |
+| | 5fb6f26d | 2.61; 16.3, 30 | 2.62; 16.4, 32 | 2.57; 16.4, 31 | 2.61 |
+
+**No gain is shown.** The new build costs 4% less in one phase and 5% more in the other, and 0.6's own runs differ by 17% or more. The host was short of CPU in the first round, most of all for 0.6.
+With two versions, both builds had a p99 of over 150 ms in two runs of three. The cause was not looked for. Stored acks and a full memory of identities were not part of this comparison.
 
 ## By stage
 

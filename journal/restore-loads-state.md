@@ -130,7 +130,24 @@ The nodes fetched 16.8 GB in about 15 s, and were 65 to 80% idle meanwhile, so t
 
 By calculation, a day at 2M/s is 5.9 TB of identities for three replicas, and about 2 TB of log. At the 90 MB/s that each machine got, 24 fetch that in an hour, if the store grows with them. From those four servers it would take two. Replaying two hours of log comes on top.
 
-Archiving has been measured only once, at 170,000 to 190,000 events/s on six crowded cores, for 20 s after 30 s of load. In CPU-seconds for a million events:
+### What archiving costs
+
+**The aim of 15% is missed: a folder adds 53%,** by the medians. The aim of 10 s of lag is met.
+Commit 5fb6f26d ran `measure.py cost m off|folder 2000000 30 15` in turn, with `--windows 10s` added to its `up`, on a 32-core AMD EPYC VM that ran nothing else. Every total was exact. Costs are CPU-seconds for a million new identities.
+
+| Round | Archive | Million a second | All of the nodes and workers | The `archiver` threads | Uploading state | Collecting garbage | Lag, typical and worst |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 1 | None | 1.95 | 1.69 | | | 0.02 | |
+| | A folder | 1.52 | 2.79 | 0.82 | 0.10 | 0.13 | 5.8 s, 8.4 s |
+| 2 | None | 2.01 | 1.60 | | | 0.01 | |
+| | A folder | 1.67 | 2.45 | 0.75 | 0.08 | 0.09 | 6.1 s, 8.3 s |
+| 3 | None | 1.98 | 1.47 | | | 0.02 | |
+| | A folder | 1.97 | 2.37 | 0.73 | 0.06 | 0.03 | 5.5 s, 7.4 s |
+
+The `archiver` threads, which slice segments, are nearly all of the difference, so they are what to profile. In two rounds the archiving cluster did not hold the rate during the 15 s, and the cause was not found. The folder shares the nodes' disk. In the round that held it, the archive added 61%.
+Ack times were not recorded, and neither S3 nor 0.6 ran. A restore of 100M identities was to follow, but its filling was stopped at a limit of 130 s, while it waited for the archive to catch up. So that is still untimed.
+
+An earlier build was measured once, at 170,000 to 190,000 events/s on six crowded cores, for 20 s after 30 s of load. In CPU-seconds for a million events:
 
 | | Slicing segments | Uploading state | The compilers | All of the nodes and workers | Lag, typical and worst |
 | --- | --- | --- | --- | --- | --- |
@@ -138,8 +155,8 @@ Archiving has been measured only once, at 170,000 to 190,000 events/s on six cro
 | A folder | 0.52 | 0.18 | 2.21 | 9.20 | 5.7 s, 7.7 s |
 | MinIO | 1.28 | 0.18 | 1.17 | 6.10 | 6.0 s, 8.3 s |
 
-The archive's own threads add 17% with a folder and 35% with MinIO to what the nodes use without their compilers, and slicing is most of that. So the aim of 15% is not shown to be met, and slicing is where to look.
-The totals disagree with each other. The code was still being compiled, and 2.3 of the 9.20 are in small or ended threads, against 0.7 without an archive. That needs a longer run on a quiet machine, at 2M/s: `measure.py cost`.
+The archive's own threads add 17% with a folder and 35% with MinIO to what the nodes use without their compilers, and slicing is most of that.
+The totals disagree with each other. The code was still being compiled, and 2.3 of the 9.20 are in small or ended threads, against 0.7 without an archive.
 The lag is the 4 s between cuts, and the 3 s by which `archived_through` stays before an inbox's acks.
 
 ## How it is checked
