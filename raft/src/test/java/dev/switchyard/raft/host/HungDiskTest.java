@@ -59,6 +59,7 @@ class HungDiskTest {
             reboot(others.get(0));
             hosts.assertAllHeldBy(others);
         }
+        hosts.assertAllHeldBy(ABC);
     }
 
     private void reboot(String name) throws IOException {
